@@ -7,3 +7,4 @@
 - **Test.** `SmallHeapTest.refusesACallThatExpandsBeyondTheHeap`.
 
 The factors, 256 bytes per character of a pattern and 96 per byte of a text, are estimates for the worst case and were not measured. A call that would just have fitted can be refused.
+Some [were refused](overestimated-function-arguments.md), so formats, texts and the cache are now measured differently.

@@ -16,4 +16,4 @@
 | Reserve again at each doubling | Not built. Two reads that hold a share could wait for each other |
 | **A growing read takes the whole budget** | Chosen. After 30 s without any release it goes on without a share, since the holder may be on a hung mount |
 
-The cost is that files with lines of over 1 MiB are sampled in turn. Avro's library still allocates a block without a reservation.
+The cost is that files with lines of over 1 MiB are sampled in turn. [Avro blocks](avro-blocks.md) were fixed later.

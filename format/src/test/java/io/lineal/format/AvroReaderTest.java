@@ -167,6 +167,25 @@ class AvroReaderTest {
     assertFailure(() -> readRows(planScan(file), taskCount, 2), ErrorCode.CORRUPT_INPUT, "a.avro");
   }
 
+  @Test
+  void damagedLengthIsAnError() throws IOException {
+    Path block = writeIds("a.avro", "null", 0);
+    appendBlock(block, 2, 0xEE, 0xFF, 0xFF, 0xFF, 0x0F, 14);
+    assertFailure(() -> planScan(block), ErrorCode.CORRUPT_INPUT, "2147483639", "bytes follow");
+
+    Path value = writeFile("b.avro", "null", "{'name':'s','type':'string'}", List.of());
+    appendBlock(value, 2, 4, 100, 'x');
+    assertFailure(() -> planScan(value), ErrorCode.CORRUPT_INPUT, "length of 50");
+  }
+
+  @Test
+  void lastBlockWithTooLowARecordCountIsAnError() throws IOException {
+    Path file = writeIds("a.avro", "null", 0);
+    appendBlock(file, 2, 4, 14, 16);
+
+    assertFailure(() -> readRows(planScan(file)), ErrorCode.CORRUPT_INPUT, "more records");
+  }
+
   /** {@code bytes} are the record count, the size and the records, in zigzag encoding. */
   private static void appendBlock(Path file, int... bytes) throws IOException {
     byte[] content = Files.readAllBytes(file);

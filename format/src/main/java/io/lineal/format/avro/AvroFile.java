@@ -1,6 +1,6 @@
 package io.lineal.format.avro;
 
-import io.lineal.core.column.BytesColumnBuilder;
+import io.lineal.core.Heap;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -8,70 +8,83 @@ import io.lineal.format.scan.DecodingErrors;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.text.StoreInputStream;
 import java.io.IOException;
-import java.util.Objects;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import org.apache.avro.JsonSchemaParser;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
-import org.apache.avro.file.DataFileReader;
-import org.apache.avro.file.SeekableInput;
-import org.apache.avro.io.DatumReader;
+import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
 
-/** The records of an Avro container file. A block belongs to the offset of the marker before it. */
+/**
+ * The records of an Avro container file. A block belongs to the offset of the marker before it. The
+ * library's reader is not used, because it allocates any length that a file states.
+ */
 final class AvroFile {
-  static {
-    AvroSnappyCodec.registerCodec();
-  }
-
   /** Leaves room for the index of a record in its block. */
   private static final int RECORD_INDEX_BITS = 24;
 
+  private static final int MARKER_BYTES = DataFileConstants.SYNC_SIZE;
+
   private final PinnedFile file;
-  private final DataFileReader<Boolean> blocks;
-  private ValueReader recordReader = (_, _) -> {};
-  private ColumnBuilder target = new BytesColumnBuilder();
+  private final Map<String, String> metadata = new HashMap<>();
+  private final byte[] marker = new byte[MARKER_BYTES];
+  private final Schema schema;
+  private final AvroBlocks blocks;
+
+  /** It is at the start of a block, except within a method. */
+  private StoreInputStream stream;
+
+  private BinaryDecoder records = DecoderFactory.get().binaryDecoder(new byte[0], null);
   private long readAheadEnd;
   private long blockOffset;
+  private long remainingRecordCount;
   private int recordIndex;
 
   AvroFile(PinnedFile file) {
     this.file = file;
-    blocks = translateFailures(() -> new DataFileReader<>(new Input(), new RecordAdapter()));
-    if (blocks.getSchema().getType() != Schema.Type.RECORD) {
+    stream = new StoreInputStream(file, 0, () -> readAheadEnd);
+    schema = translateFailures(this::readHeader);
+    blocks =
+        new AvroBlocks(
+            file.getUri(),
+            metadata.getOrDefault(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC));
+    if (schema.getType() != Schema.Type.RECORD) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,
           "The values of the Avro file %s are of type %s, not records"
-              .formatted(file.getUri(), blocks.getSchema().getType()));
+              .formatted(file.getUri(), schema.getType()));
     }
   }
 
   Schema getSchema() {
-    return blocks.getSchema();
+    return schema;
   }
 
   /** Returns whether Spark has marked the dates before 1582 as Julian. */
   boolean hasLegacyCalendar() {
-    return blocks.getMeta("org.apache.spark.legacyDateTime") != null
-        || Objects.toString(blocks.getMetaString("org.apache.spark.version"), "").startsWith("2.");
+    return metadata.containsKey("org.apache.spark.legacyDateTime")
+        || metadata.getOrDefault("org.apache.spark.version", "").startsWith("2.");
   }
 
   /** Moves forward to the first block of the range that starts at {@code startOffset}. */
   void seekBlock(long startOffset, long newReadAheadEnd) {
     readAheadEnd = newReadAheadEnd;
-    if (getBlockOffset() - DataFileConstants.SYNC_SIZE < startOffset
-        && getBlockOffset() < file.getSize()) {
-      translateFailures(
-          () -> {
-            blocks.sync(startOffset);
-            return true;
-          });
+    if (getBlockOffset() - MARKER_BYTES < startOffset && getBlockOffset() < file.getSize()) {
+      remainingRecordCount = 0;
+      stream = new StoreInputStream(file, startOffset, () -> readAheadEnd);
+      translateFailures(this::skipThroughMarker);
     }
   }
 
   /** Returns the offset of the block of the next record. */
   long getBlockOffset() {
-    return blocks.previousSync();
+    return remainingRecordCount > 0 ? blockOffset : stream.getOffset();
   }
 
   /** Returns a number that identifies the last record in the file. */
@@ -81,34 +94,105 @@ final class AvroFile {
 
   /** Appends a record, or returns false if the range that ends at {@code endOffset} has no more. */
   boolean readRecord(long endOffset, ValueReader reader, ColumnBuilder builder) {
-    recordReader = reader;
-    target = builder;
     return translateFailures(
         () -> {
-          while (!blocks.pastSync(endOffset)) {
-            recordIndex = getBlockOffset() == blockOffset ? recordIndex + 1 : 0;
-            blockOffset = getBlockOffset();
-            if (blocks.hasNext()) {
-              return blocks.next(true);
+          while (getBlockOffset() - MARKER_BYTES < endOffset && getBlockOffset() < file.getSize()) {
+            if (remainingRecordCount > 0) {
+              reader.readValue(records, builder);
+              recordIndex++;
+              remainingRecordCount--;
+              checkBlockEnd();
+              return true;
             }
-            skipEmptyBlock();
+            readBlock();
           }
           return false;
         });
   }
 
-  /** The library takes both an incomplete block and one of zero records for the end of the file. */
-  private void skipEmptyBlock() throws IOException {
-    StoreInputStream stream = new StoreInputStream(file, blockOffset, () -> blockOffset);
-    Decoder header = DecoderFactory.get().directBinaryDecoder(stream, null);
-    long recordCount = header.readLong();
-    long endOffset = header.readLong() + stream.getOffset() + DataFileConstants.SYNC_SIZE;
-    if (recordCount != 0 || endOffset > file.getSize()) {
-      throw new IOException("the block at offset %d is truncated".formatted(blockOffset));
+  private Schema readHeader() throws IOException {
+    if (!Arrays.equals(
+        stream.readNBytes(DataFileConstants.MAGIC.length), DataFileConstants.MAGIC)) {
+      throw new IOException("it does not start with the magic number of Avro");
     }
-    // This throws if the block has data after all, as when a bit of its count has flipped.
-    var _ = blocks.hasNext();
-    blocks.seek(endOffset);
+    Decoder decoder = createStreamDecoder();
+    for (long count = decoder.readMapStart(); count > 0; count = decoder.mapNext()) {
+      for (long i = 0; i < count; i++) {
+        metadata.put(readText(decoder), readText(decoder));
+      }
+    }
+    decoder.readFixed(marker);
+    String text = metadata.get(DataFileConstants.SCHEMA);
+    if (text == null) {
+      throw new IOException("its header has no schema");
+    }
+    return Heap.convertValue(text.length(), () -> JsonSchemaParser.parseInternal(text));
+  }
+
+  private String readText(Decoder decoder) throws IOException {
+    byte[] bytes = Heap.allocateBytes(readLength(decoder));
+    decoder.readFixed(bytes);
+    return Heap.convertValue(bytes.length, () -> new String(bytes, StandardCharsets.UTF_8));
+  }
+
+  private int readLength(Decoder decoder) throws IOException {
+    long length = decoder.readLong();
+    if (length < 0 || length > stream.available()) {
+      throw new IOException(
+          "it is truncated or damaged: the length before offset %d is %d, and %d bytes follow"
+              .formatted(stream.getOffset(), length, stream.available()));
+    }
+    return (int) length;
+  }
+
+  private void readBlock() throws IOException {
+    blockOffset = stream.getOffset();
+    Decoder decoder = createStreamDecoder();
+    long recordCount = decoder.readLong();
+    int length = readLength(decoder);
+    ByteBuffer content = length == 0 ? ByteBuffer.allocate(0) : blocks.readBlock(stream, length);
+    if (recordCount < 0 || !Arrays.equals(stream.readNBytes(MARKER_BYTES), marker)) {
+      throw new IOException(
+          "the block at offset %d is truncated or damaged".formatted(blockOffset));
+    }
+    records = DecoderFactory.get().binaryDecoder(content.array(), 0, content.limit(), records);
+    remainingRecordCount = recordCount;
+    recordIndex = -1;
+    checkBlockEnd();
+  }
+
+  /** A block has further bytes if a bit of its record count has flipped. */
+  private void checkBlockEnd() throws IOException {
+    if (remainingRecordCount == 0 && !records.isEnd()) {
+      throw new IOException(
+          "the block at offset %d has more records than it states".formatted(blockOffset));
+    }
+  }
+
+  /** Returns false at the end of the file. */
+  private boolean skipThroughMarker() throws IOException {
+    ByteBuffer window = ByteBuffer.wrap(stream.readNBytes(MARKER_BYTES));
+    if (window.limit() < MARKER_BYTES) {
+      return false;
+    }
+    long expectedHigh = ByteBuffer.wrap(marker).getLong(0);
+    long expectedLow = ByteBuffer.wrap(marker).getLong(Long.BYTES);
+    long high = window.getLong(0);
+    long low = window.getLong(Long.BYTES);
+    while (high != expectedHigh || low != expectedLow) {
+      int next = stream.read();
+      if (next < 0) {
+        return false;
+      }
+      high = (high << Byte.SIZE) | (low >>> (Long.SIZE - Byte.SIZE));
+      low = (low << Byte.SIZE) | next;
+    }
+    return true;
+  }
+
+  /** It has no buffer, so the stream's offset stays exact. */
+  private Decoder createStreamDecoder() {
+    return DecoderFactory.get().directBinaryDecoder(stream, null);
   }
 
   private <T> T translateFailures(Callable<T> action) {
@@ -117,50 +201,6 @@ final class AvroFile {
     } catch (Exception e) {
       throw DecodingErrors.translateFailure(
           file.getUri(), "Cannot read the Avro file %s: %s".formatted(file.getUri(), e), e);
-    } catch (NoClassDefFoundError e) {
-      throw new LinealException(
-          ErrorCode.TABLE_UNSUPPORTED,
-          "The codec of the Avro file %s is not supported; use deflate, snappy, zstandard or bzip2"
-              .formatted(file.getUri()),
-          e);
     }
-  }
-
-  private final class RecordAdapter implements DatumReader<Boolean> {
-    @Override
-    public void setSchema(Schema schema) {}
-
-    @Override
-    public Boolean read(Boolean reuse, Decoder decoder) throws IOException {
-      recordReader.readValue(decoder, target);
-      return true;
-    }
-  }
-
-  private final class Input implements SeekableInput {
-    private StoreInputStream stream = new StoreInputStream(file, 0, () -> readAheadEnd);
-
-    @Override
-    public void seek(long offset) {
-      stream = new StoreInputStream(file, offset, () -> readAheadEnd);
-    }
-
-    @Override
-    public long tell() {
-      return stream.getOffset();
-    }
-
-    @Override
-    public long length() {
-      return file.getSize();
-    }
-
-    @Override
-    public int read(byte[] bytes, int offset, int length) {
-      return stream.read(bytes, offset, length);
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -1,8 +1,10 @@
 package io.lineal.format.avro;
 
 import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
+import io.lineal.core.Heap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32;
 import org.apache.avro.file.Codec;
 import org.apache.avro.file.CodecFactory;
@@ -36,13 +38,18 @@ public final class AvroSnappyCodec extends Codec {
     throw new UnsupportedOperationException("Avro files are not written with snappy");
   }
 
-  /** A block ends with the big-endian CRC-32 of its uncompressed bytes. */
   @Override
   public ByteBuffer decompress(ByteBuffer block) throws IOException {
-    byte[] compressed = new byte[block.remaining() - Integer.BYTES];
+    return decompressBlock(block, Heap::allocateBytes);
+  }
+
+  /** A block ends with the big-endian CRC-32 of its uncompressed bytes. */
+  static ByteBuffer decompressBlock(ByteBuffer block, IntFunction<byte[]> allocator)
+      throws IOException {
+    byte[] compressed = allocator.apply(block.remaining() - Integer.BYTES);
     int expectedChecksum = block.duplicate().get(compressed).getInt();
     SnappyJavaDecompressor decompressor = new SnappyJavaDecompressor();
-    byte[] content = new byte[decompressor.getUncompressedLength(compressed, 0)];
+    byte[] content = allocator.apply(decompressor.getUncompressedLength(compressed, 0));
     decompressor.decompress(compressed, 0, compressed.length, content, 0, content.length);
     CRC32 checksum = new CRC32();
     checksum.update(content);

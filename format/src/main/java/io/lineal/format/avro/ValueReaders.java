@@ -1,5 +1,6 @@
 package io.lineal.format.avro;
 
+import io.lineal.core.Heap;
 import io.lineal.core.column.ArrayColumnBuilder;
 import io.lineal.core.column.BytesColumnBuilder;
 import io.lineal.core.column.JavaValues;
@@ -16,7 +17,10 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.BitSet;
@@ -24,6 +28,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.Decoder;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +46,7 @@ final class ValueReaders {
   private final boolean hasLegacyCalendar;
   private final UnionMembers unions;
   private final CharsetDecoder validator = StandardCharsets.UTF_8.newDecoder();
+  private final CharBuffer characters = CharBuffer.allocate(1 << 10);
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
   ValueReaders(
@@ -217,7 +223,7 @@ final class ValueReaders {
                 readBytes(schema, decoder);
                 ((BytesColumnBuilder) builder).appendBytes(buffer.array(), 0, buffer.limit());
                 if (type.kind() == TypeKind.STRING) {
-                  var _ = validator.decode(buffer);
+                  validateText();
                 }
               };
     };
@@ -236,11 +242,25 @@ final class ValueReaders {
   }
 
   private void readBytes(Schema schema, Decoder decoder) throws IOException {
-    if (schema.getType() == Schema.Type.FIXED) {
-      buffer = ByteBuffer.allocate(schema.getFixedSize());
-      decoder.readFixed(buffer.array());
-    } else {
-      buffer = decoder.readBytes(buffer);
+    long length =
+        schema.getType() == Schema.Type.FIXED ? schema.getFixedSize() : decoder.readLong();
+    if (length < 0 || length > buffer.capacity()) {
+      if (length < 0 || length > ((BinaryDecoder) decoder).inputStream().available()) {
+        throw new IOException("a value's length of %d exceeds its block".formatted(length));
+      }
+      buffer = ByteBuffer.wrap(Heap.allocateBytes((int) length));
+    }
+    decoder.readFixed(buffer.clear().limit((int) length).array(), 0, (int) length);
+  }
+
+  private void validateText() throws CharacterCodingException {
+    CoderResult result;
+    validator.reset();
+    do {
+      result = validator.decode(buffer, characters.clear(), /* endOfInput= */ true);
+    } while (result.isOverflow());
+    if (result.isError()) {
+      result.throwException();
     }
   }
 

@@ -3,6 +3,7 @@ package io.lineal.testing.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.testing.process.LinealCommand;
+import io.lineal.testsupport.KnownIssue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +21,13 @@ import java.util.Properties;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
@@ -27,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Inputs whose metadata, samples or buffers would exceed the heap if all were held at once. */
 class LargeInputHeapTest {
@@ -51,6 +60,41 @@ class LargeInputHeapTest {
     linkFirstFile(format, 16);
     String options = format.equals("csv") ? "?header=false" : "";
     assertResult("SELECT count(*) FROM %s.`%s%s`".formatted(format, directory, options), 16);
+  }
+
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A worker's slots read text lines or Avro blocks that fit in its heap only one at a time",
+      effect = "The job can fail with `OUT_OF_MEMORY`. Give the worker more memory or fewer cores")
+  @ExpectedToFail(
+      value = "A refused reservation does not wait for other slots",
+      withExceptions = AssertionError.class)
+  @Test
+  void slotsWaitForEachOthersLongLines() throws IOException {
+    Files.writeString(directory.resolve("0.csv"), "1," + "x".repeat(20 << 20));
+    linkFirstFile("csv", 32);
+    String query = "SELECT sum(length(_c1)) FROM csv.`%s?header=false`".formatted(directory);
+
+    LinealCommand.Result result =
+        COMMAND.runCommand("query", query, "--worker-cores=8", "--format=csv");
+
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    assertThat(result.getCheckedOutput().lines()).last().isEqualTo(Long.toString(32L * 20 << 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "deflate"})
+  void samplesAvroFilesWithLargeBlocks(String codec) throws IOException {
+    writeAvroBlock(codec, 12_000);
+    linkFirstFile("avro", 16);
+    assertResult("SELECT count(*) FROM avro.`%s`".formatted(directory), 16 * 12_000);
+  }
+
+  @Test
+  void refusesAnAvroBlockThatExceedsTheHeap() throws IOException {
+    writeAvroBlock("deflate", 200_000);
+    assertRefusal("avro.`%s`".formatted(directory), "OUT_OF_MEMORY", "A block of");
   }
 
   @Test
@@ -97,6 +141,21 @@ class LargeInputHeapTest {
     for (int index = 1; index < fileCount; index++) {
       Files.createLink(
           directory.resolve(index + "." + extension), directory.resolve("0." + extension));
+    }
+  }
+
+  /** Writes one block, of records with 1,000 bytes. */
+  private void writeAvroBlock(String codec, int recordCount) throws IOException {
+    Schema schema = SchemaBuilder.record("r").fields().requiredString("s").endRecord();
+    GenericRecord record = new GenericRecordBuilder(schema).set("s", "x".repeat(998)).build();
+    try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      writer
+          .setCodec(CodecFactory.fromString(codec))
+          .setSyncInterval(1000 * recordCount)
+          .create(schema, directory.resolve("0.avro").toFile());
+      for (int i = 0; i < recordCount; i++) {
+        writer.append(record);
+      }
     }
   }
 
