@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** FORMAT_NUMBER and FORMAT_STRING, on Java's formatters. */
 final class Formatting {
   /** The groups are the argument index, the flags with the width and precision, and the letter. */
-  private static final Pattern CONVERSION = Pattern.compile("%(?:(\\d{1,9})\\$)?([^a-zA-Z%]*)([a-zA-Z%])");
+  private static final Pattern CONVERSION =
+      Pattern.compile("%(?:(\\d{1,9})\\$)?([^a-zA-Z%]*)([a-zA-Z%])");
+
   private static final Pattern NUMBER = Pattern.compile("\\d{1,10}");
   private static final Set<TypeKind> OTHER_FORMATTED_KINDS =
       Set.of(TypeKind.NULL, TypeKind.BOOLEAN, TypeKind.STRING);

@@ -135,7 +135,8 @@ class SmallHeapTest {
 
   @Test
   void releasesCompiledPatternsThatTogetherExceedTheHeap() {
-    String query = "SELECT count_if('a' RLIKE concat(repeat('[ab]', 5000), '|', id)) FROM range(250)";
+    String query =
+        "SELECT count_if('a' RLIKE concat(repeat('[ab]', 5000), '|', id)) FROM range(250)";
     assertThat(runQuery(query).getCheckedOutput().lines()).last().isEqualTo("0");
   }
 
