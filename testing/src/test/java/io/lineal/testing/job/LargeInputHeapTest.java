@@ -80,7 +80,7 @@ class LargeInputHeapTest {
         COMMAND.runCommand("query", query, "--worker-cores=8", "--format=csv");
 
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
-    assertThat(result.getCheckedOutput().lines()).last().isEqualTo(Long.toString(32L * 20 << 20));
+    assertThat(result.getCheckedOutput().lines()).last().isEqualTo(Long.toString(32L * (20 << 20)));
   }
 
   @ParameterizedTest
