@@ -9,6 +9,6 @@ An export on a disk that was full for 3 s ended likewise. The recovery of a kill
 
 **Fix.** Both use `Commits.recordInterruption`. The time counts from the first failure since the update last advanced. No other option was tried.
 
-**Cost.** A cancellation during a lasting outage of the catalog takes up to 60 s. The tester's swap now succeeds after 4.1 s.
+**Cost.** A cancellation during a lasting outage of the catalog takes 60 s from the first failure, and the last attempt's own retries; 166 s were measured on MinIO. The tester's swap now succeeds after 4.1 s.
 
 **Test.** `DecidedExportTest.cancelledJobRepeatsItsCatalogUpdateAfterTransientErrors`.
