@@ -53,7 +53,7 @@ public final class InputWriters {
   /** An archived announcement has the name SEQUENCE_NUMBER-READ_SET-HANDLE_ID. */
   private static final String SEPARATOR = "-";
 
-  /** The part of the archive that is listed only if snapshots are missing, because it is large. */
+  /** The large part of the archive, which a job lists for its own input only after an expiry. */
   private static final String WRITES_DIRECTORY = "/writes";
 
   private record Archived(long sequenceNumber, String firstLaterJobId, Writer writer) {}
@@ -152,13 +152,17 @@ public final class InputWriters {
     return JobLayout.formatJobIdPrefix(Instant.ofEpochMilli(millis + (isTruncated ? 1000 : 1)));
   }
 
-  /** Adds the writers of all branches that the table still names to {@link #listLaterWriters}. */
+  /**
+   * Adds all known writers of all branches to {@link #listLaterWriters}. Another run of the job may
+   * have scanned an earlier snapshot than {@code scan}, and have missed a write that has expired.
+   */
   List<Writer> listAllWriters(TableScan scan, String jobId) {
     List<Writer> writers = listLaterWriters(scan, jobId);
-    archivedChanges.get().forEach(entry -> writers.add(entry.writer()));
     if (table != null) {
       table.snapshots().forEach(snapshot -> addWriter(snapshot, writers));
     }
+    Stream.concat(archivedChanges.get().stream(), archivedWrites.get().stream())
+        .forEach(entry -> writers.add(entry.writer()));
     return writers;
   }
 
