@@ -21,5 +21,5 @@ These options were rejected by reasoning, and not built:
 | Order a rename by its transaction's outcome | The rename is later. A read by the old name has preceded it, so the names decide |
 
 - **Cost**, counted from the code and not timed. Cleanup sends one GET and one PUT per existing target of a job that has read another Iceberg table, and the object stays. An input that was empty, or whose scanned snapshot is no longer an ancestor, costs a listing of all those objects. A script that reads one table and renames another commits to the latter; if it has also read that, a concurrent commit to it is a conflict, as for `DROP TABLE`.
-- **Limits.** A replaced view is no change, and neither is the rename of a table that Lineal cannot write. Where the table cannot show the order, a leader's clock is compared with a store's. In a cycle of three or more jobs of different leaders, the first pass can miss an expired writer.
+- **Limits.** The rename of a table that Lineal cannot write is no change. Where the table cannot show the order, a leader's clock is compared with a store's. [Views](write-skew-through-a-view.md) and [expired writers in longer cycles](write-skew-through-an-expired-writer.md) were handled later.
 - **Tests.** `StandaloneWriteSkewTest`, `WriteSkewTest`.

@@ -7,5 +7,5 @@ A model tester's lead.
 - **Spark.** Spark 4.1.4 with Iceberg 1.12.0 matches all columns by position. With `t` = (1, 2) it returns (2, 1), for the union and also for a plain `SELECT * FROM t`. The manual promises that a view keeps its columns, so Lineal does not follow it.
 - **Fix.** A view stores the column names of each input, and reads the input in that order. A new name takes the position of a missing one, as a rename needs.
 - **Rejected.** Refusing a union whose names have moved: that misses the second operand, and refuses a view whose tables were all reordered alike. Storing the text with expanded stars: it misses `TABLE t`, and changes the author's SQL.
-- **Cost.** One view property with the names. Temporary views, and those of other engines and of release 0.4.0, have no stored order, and behave as before.
+- **Cost.** One view property with the names. [Other views were fixed later](view-without-stored-order-swaps-values.md).
 - **Tests.** `CatalogViewTest.viewKeepsThePositionsOfItsInputsColumns` and `renamedColumnKeepsItsPositionInTheUnionOfAView`.

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of several runs, which share no leader, reads the next one's target. */
 @Timeout(120)
@@ -52,6 +54,26 @@ class StandaloneWriteSkewTest {
 
       assertThat(runAround(fixture, COPY_TO_A, () -> runScript(fixture, otherSql)))
           .isEqualTo(expected);
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A job replaces a view, which an overlapping job of another leader or standalone run has read to write the first job's input",
+      effect = "Both commit, although no serial order gives their result (write skew)")
+  @ExpectedToFail(
+      value = "Only a leader's memory has the reads and changes of views",
+      withExceptions = AssertionError.class)
+  void replacedViewIsAChangeOfItsReader() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, "CREATE VIEW v AS TABLE b");
+      String otherSql = "CREATE TABLE d AS TABLE a; CREATE OR REPLACE VIEW v AS TABLE d";
+
+      assertThat(
+              runAround(fixture, "INSERT OVERWRITE a TABLE v", () -> runScript(fixture, otherSql)))
+          .isEqualTo("COMMIT_CONFLICT");
     }
   }
 
@@ -152,6 +174,29 @@ class StandaloneWriteSkewTest {
     try (TransactionFixture fixture = new TransactionFixture(directory, kind)) {
       runScript(fixture, "CREATE TABLE c AS SELECT 5L id; CREATE TABLE d AS SELECT 6L id");
       Runnable others = () -> runAround(fixture, secondSql, () -> runScript(fixture, thirdSql));
+
+      assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo(expected);
+    }
+  }
+
+  /** The second job runs again after the expiry, so its latest scan has missed no snapshot. */
+  @ParameterizedTest
+  @CsvSource({
+    "DIRECTORY, a, COMMIT_CONFLICT",
+    "REST, a, COMMIT_CONFLICT",
+    "DIRECTORY, d, SUCCEEDED"
+  })
+  void expiredWriterOfAnUpstreamTableConflictsOnlyInACycle(
+      CatalogKind kind, String input, String expected) throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, kind)) {
+      runScript(fixture, "CREATE TABLE c AS SELECT 5L id; CREATE TABLE d AS SELECT 6L id");
+      String secondSql = "INSERT INTO b TABLE c";
+      Runnable others =
+          () -> {
+            runAround(fixture, secondSql, () -> runScript(fixture, "INSERT INTO c TABLE " + input));
+            runScript(fixture, "INSERT INTO c SELECT 9; " + EXPIRE_B.replace("'b'", "'c'"));
+            runScript(fixture, secondSql);
+          };
 
       assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo(expected);
     }

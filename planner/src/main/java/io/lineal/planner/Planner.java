@@ -136,7 +136,8 @@ public final class Planner {
                 ? null
                 : metastore.createUpdate(),
             List.of(),
-            selection.fallback());
+            selection.fallback(),
+            metastore == null ? List.of() : metastore.getViews().listReads());
     return new PlannedStatements(PlanLimits.dropOversizedFallback(plan), analyzer.getSession());
   }
 

@@ -6,6 +6,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.ViewDefinition;
+import io.lineal.core.table.ViewRead;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.IcebergViews;
@@ -13,6 +14,7 @@ import io.lineal.table.iceberg.IcebergColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +49,7 @@ final class PlannedViews implements Metastore.Views {
   private final Map<String, Entry> entriesByKey = new TreeMap<>();
 
   private final Set<String> requiredKeys = new HashSet<>();
+  private final Set<ViewRead> reads = new LinkedHashSet<>();
 
   /** The original name of each renamed view. */
   private final Map<String, String> sourceKeysByKey = new TreeMap<>();
@@ -71,6 +74,20 @@ final class PlannedViews implements Metastore.Views {
     return entry.isChanged() || entry.stored() == null
         ? entry.planned()
         : IcebergViews.readDefinition(name, entry.stored());
+  }
+
+  @Override
+  public void recordRead(String name) {
+    Entry entry = getEntry(names.qualifyName(name));
+    CatalogChange.ViewVersion version = IcebergViews.findVersion(entry.stored());
+    if (version != null && !entry.isChanged()) {
+      reads.add(new ViewRead(version, Objects.requireNonNull(findView(name)).digestQuery()));
+    }
+  }
+
+  @Override
+  public List<ViewRead> listReads() {
+    return List.copyOf(reads);
   }
 
   @Override

@@ -47,6 +47,7 @@ record CatalogTasks(
     CommitTimeouts timeouts,
     CatalogProgress progress,
     Runnable leadershipCheck,
+    Runnable writeSkewCheck,
     boolean isFirstAttempt) {
   private static final long RESULT_BUFFER_BYTES = 1 << 20;
 
@@ -55,6 +56,7 @@ record CatalogTasks(
     CatalogUpdate update = getUpdate(command);
     try {
       Runnable progressListener = progress.startAttempt(jobId);
+      writeSkewCheck.run();
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
       List<LinealException> exportFailures = new ArrayList<>();
       Map<String, DeletedFiles> deletions =

@@ -98,6 +98,14 @@ final class CommitExecutor {
                 "Job %s has ended, or has repeated this catalog update".formatted(jobId));
           }
         };
+    Runnable writeSkewCheck =
+        () -> {
+          // The previous leader of an inherited job may have applied its changes.
+          if (isOwnJob) {
+            transactionTasks.admitViewWrites(
+                update.job(), () -> catalogRequestIdsByJobId.containsKey(jobId));
+          }
+        };
     CatalogTasks catalogTasks =
         new CatalogTasks(
             context.store(),
@@ -105,6 +113,7 @@ final class CommitExecutor {
             timeouts,
             catalogProgress,
             ownershipCheck,
+            writeSkewCheck,
             isFirstAttempt);
     executeCommitTask(
         "catalog",

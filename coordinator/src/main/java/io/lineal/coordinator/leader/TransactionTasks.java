@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -84,7 +85,16 @@ final class TransactionTasks {
       open.owner().markEnded();
       writeSkewGuard.endTransaction(jobId, List.of());
     }
+    writeSkewGuard.endJob(jobId);
     timeouts.removeJob(jobId);
+  }
+
+  /** Throws if the job's changes of views would be write skew. */
+  void admitViewWrites(JobSubmission job, BooleanSupplier isRunning) {
+    writeSkewGuard.admitViewWrites(getJobStore(job), job);
+    if (!isRunning.getAsBoolean()) {
+      writeSkewGuard.endJob(job.jobId());
+    }
   }
 
   Event publishIntent(Command.PublishIntent command) {

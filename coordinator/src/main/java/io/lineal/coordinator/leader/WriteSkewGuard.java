@@ -3,11 +3,13 @@ package io.lineal.coordinator.leader;
 import com.google.common.collect.EvictingQueue;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.PlanScans;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableRead;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.core.table.ViewRead;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Store;
@@ -16,30 +18,36 @@ import io.lineal.table.commit.ReadValidator;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the commit that would close a cycle of this leader's jobs, each of which has read a table
- * before the next one wrote it. No serial order gives their result. A changed input alone is no
- * cycle. Thread-safe. See journal/bugs/commits/write-skew.md.
+ * or a view before the next one wrote it. No serial order gives their result. A changed input alone
+ * is no cycle. Thread-safe. See journal/bugs/commits/write-skew.md.
  */
 final class WriteSkewGuard {
   private static final int MAX_TRANSACTION_COUNT = 10_000;
 
-  /** A transaction that has read a table. */
+  /** A transaction of a job that has read a table or a view, or that job's changes of views. */
   private static final class Entry {
     final String jobId;
     final long submitTimeMillis;
     final Set<TableRead> reads;
     final List<TableTarget> targets;
+    final List<ViewRead> viewReads;
+
+    /** They follow the job's last transaction, which stands for them. */
+    final List<ViewWrite> viewWrites;
 
     /** Without their files. Once the heap is short, the reads count as those of whole tables. */
     final SoftReference<List<TableScan>> scans;
@@ -49,7 +57,12 @@ final class WriteSkewGuard {
 
     long endTimeMillis = Long.MAX_VALUE;
 
-    Entry(JobSubmission job, List<TableScan> scans, List<TableTarget> targets) {
+    /** Set only for a job with {@link #viewWrites}, which may have failed without applying them. */
+    volatile long jobEndTimeMillis = Long.MAX_VALUE;
+
+    Entry(JobSubmission job, List<TableScan> scans, List<TableTarget> targets, boolean isLast) {
+      this.viewReads = job.plan().viewReads();
+      this.viewWrites = isLast ? ViewWrite.listWrites(job.plan()) : List.of();
       this.jobId = job.jobId();
       this.submitTimeMillis = job.submitTimeMillis();
       this.reads = scans.stream().map(TableScan::getRead).collect(Collectors.toSet());
@@ -72,6 +85,26 @@ final class WriteSkewGuard {
               .toList();
     }
 
+    @Nullable ViewWrite findChangedView(Entry writer) {
+      return viewReads.isEmpty()
+              || writer.jobEndTimeMillis < submitTimeMillis
+              || writer.jobId.equals(jobId)
+          ? null
+          : writer.viewWrites.stream()
+              .filter(write -> viewReads.stream().anyMatch(write::changesRead))
+              .findFirst()
+              .orElse(null);
+    }
+
+    void markEnded(List<TableCommit> publishedCommits) {
+      commits = publishedCommits;
+      endTimeMillis = System.currentTimeMillis();
+    }
+
+    boolean mayHaveMissed(Entry writer) {
+      return findChangedView(writer) != null || !listChangedInputs(writer).isEmpty();
+    }
+
     boolean hasRead(TableTarget target) {
       return reads.stream().anyMatch(read -> read.isChangedBy(target));
     }
@@ -86,6 +119,9 @@ final class WriteSkewGuard {
 
   private final Queue<Entry> entries = EvictingQueue.create(MAX_TRANSACTION_COUNT);
 
+  /** The admitted entries with changes of views, until their jobs end. */
+  private final Map<String, Entry> viewWritersByJobId = new ConcurrentHashMap<>();
+
   /**
    * Must precede the transaction's decision, and be followed by {@link #endTransaction}. The two
    * steps of a cycle that this transaction is part of are checked by their files.
@@ -95,11 +131,12 @@ final class WriteSkewGuard {
   void admitTransaction(Store store, Command.RunTransaction command, List<TableScan> allScans) {
     List<TableScan> scans = allScans.stream().filter(TableScan::hasRead).toList();
     List<TableUpdate> updates = command.updates();
-    if (scans.isEmpty() || updates.isEmpty()) {
+    if ((scans.isEmpty() && command.job().plan().viewReads().isEmpty()) || updates.isEmpty()) {
       return;
     }
+    boolean isLast = command.index() == command.job().listTransactionUris().size() - 1;
     Entry entry =
-        new Entry(command.job(), scans, updates.stream().map(TableUpdate::target).toList());
+        new Entry(command.job(), scans, updates.stream().map(TableUpdate::target).toList(), isLast);
     Map<TableUpdate, Predicate<TableScan>> previews = new HashMap<>();
     Predicate<Entry> hasMissedUpdate =
         reader ->
@@ -114,10 +151,49 @@ final class WriteSkewGuard {
                                         update,
                                         _ -> previewUpdate(store, command, update, allScans))
                                     .test(scan)));
+    admitEntry(store, entry, scans, hasMissedUpdate);
+  }
+
+  /**
+   * Must precede a job's changes of views, and be followed by {@link #endJob}. It checks those that
+   * no transaction has stood for, and throws like {@link #admitTransaction}.
+   */
+  void admitViewWrites(Store store, JobSubmission job) {
+    List<TableScan> scans =
+        PlanScans.listScans(job.plan()).stream().filter(TableScan::hasRead).toList();
+    Entry entry = new Entry(job, scans, List.of(), true);
+    if (entry.viewWrites.isEmpty()
+        || (scans.isEmpty() && entry.viewReads.isEmpty())
+        || viewWritersByJobId.containsKey(job.jobId())) {
+      return;
+    }
+    try {
+      admitEntry(store, entry, scans, _ -> false);
+    } catch (RuntimeException e) {
+      endTransaction(job.jobId(), List.of());
+      throw e;
+    }
+    synchronized (this) {
+      entry.markEnded(List.of());
+    }
+  }
+
+  void endJob(String jobId) {
+    Entry entry = viewWritersByJobId.remove(jobId);
+    if (entry != null) {
+      entry.jobEndTimeMillis = System.currentTimeMillis();
+    }
+  }
+
+  private void admitEntry(
+      Store store, Entry entry, List<TableScan> scans, Predicate<Entry> hasMissedUpdate) {
     addEntry(entry)
         .forEach(
             (writer, readers) -> {
-              if (readers.stream().anyMatch(hasMissedUpdate)) {
+              if (readers.stream()
+                  .anyMatch(
+                      reader ->
+                          reader.findChangedView(entry) != null || hasMissedUpdate.test(reader))) {
                 checkInputs(store, entry, scans, writer);
               }
             });
@@ -132,6 +208,10 @@ final class WriteSkewGuard {
   }
 
   private static void checkInputs(Store store, Entry entry, List<TableScan> scans, Entry writer) {
+    ViewWrite view = entry.findChangedView(writer);
+    if (view != null) {
+      throw ReadValidator.createSkewConflict(entry.targets, writer.jobId, "view " + view.name());
+    }
     for (TableTarget input : entry.listChangedInputs(writer)) {
       ReadValidator.checkInput(
           store,
@@ -145,13 +225,16 @@ final class WriteSkewGuard {
 
   /** {@code commits} is empty if the job's current transaction has published nothing. */
   synchronized void endTransaction(String jobId, List<TableCommit> commits) {
-    for (Entry entry : entries) {
+    for (Iterator<Entry> iterator = entries.iterator(); iterator.hasNext(); ) {
+      Entry entry = iterator.next();
       if (entry.commits == null && entry.jobId.equals(jobId)) {
-        entry.commits = commits;
-        entry.endTimeMillis = System.currentTimeMillis();
+        entry.markEnded(commits);
+        if (commits.isEmpty()) {
+          iterator.remove();
+          viewWritersByJobId.remove(jobId, entry);
+        }
       }
     }
-    entries.removeIf(entry -> entry.commits != null && entry.commits.isEmpty());
   }
 
   /**
@@ -160,11 +243,14 @@ final class WriteSkewGuard {
    */
   private synchronized Map<Entry, List<Entry>> addEntry(Entry entry) {
     endTransaction(entry.jobId, List.of());
-    Predicate<Entry> hasReadTarget = reader -> entry.targets.stream().anyMatch(reader::hasRead);
+    Predicate<Entry> hasReadTarget =
+        reader ->
+            entry.targets.stream().anyMatch(reader::hasRead)
+                || reader.findChangedView(entry) != null;
     Map<Entry, List<Entry>> readersByWriter = new LinkedHashMap<>();
     // The search is quadratic, and most targets have no reader.
     for (Entry writer : entries.stream().anyMatch(hasReadTarget) ? entries : List.<Entry>of()) {
-      if (entry.listChangedInputs(writer).isEmpty()) {
+      if (!entry.mayHaveMissed(writer)) {
         continue;
       }
       Set<Entry> successors = new HashSet<>();
@@ -178,6 +264,9 @@ final class WriteSkewGuard {
       readersByWriter.put(writer, readers);
     }
     entries.add(entry);
+    if (!entry.viewWrites.isEmpty()) {
+      viewWritersByJobId.put(entry.jobId, entry);
+    }
     return readersByWriter;
   }
 
@@ -187,7 +276,7 @@ final class WriteSkewGuard {
       for (Entry writer : entries) {
         // These steps of a cycle are not checked by their files, so they must overlap.
         if (writer.submitTimeMillis <= reader.endTimeMillis
-            && !reader.listChangedInputs(writer).isEmpty()
+            && reader.mayHaveMissed(writer)
             && !writer.jobId.equals(excludedJobId)) {
           collectSuccessors(writer, excludedJobId, successors);
         }

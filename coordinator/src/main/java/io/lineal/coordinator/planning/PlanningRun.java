@@ -20,6 +20,7 @@ import io.lineal.core.type.Field;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
@@ -240,6 +241,16 @@ final class PlanningRun {
     @Override
     public void omitColumn(int column) {
       table.omitColumn(column);
+    }
+
+    @Override
+    public List<List<String>> listPastColumnNames() {
+      return table.listPastColumnNames();
+    }
+
+    @Override
+    public @Nullable List<String> findColumnNames(long timeMillis) {
+      return readCatalog(() -> Optional.ofNullable(table.findColumnNames(timeMillis))).orElse(null);
     }
 
     @Override

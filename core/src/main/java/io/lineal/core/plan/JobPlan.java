@@ -1,6 +1,8 @@
 package io.lineal.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.table.CatalogUpdate;
+import io.lineal.core.table.ViewRead;
 import io.lineal.core.table.Volume;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param submitTimeMicros the value of CURRENT_TIMESTAMP
  * @param jarUris the archives of user functions, in the store
  * @param volumes the local directories of the job's tables, which are pinned after planning
+ * @param viewReads the stored views that the script has read, for the check for write skew
  */
 public record JobPlan(
     String sql,
@@ -22,9 +25,11 @@ public record JobPlan(
     List<String> jarUris,
     @Nullable CatalogUpdate catalogUpdate,
     List<Volume> volumes,
-    @Nullable FallbackPlan fallback) {
+    @Nullable FallbackPlan fallback,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ViewRead> viewReads) {
   public JobPlan {
     volumes = Objects.requireNonNullElse(volumes, List.of());
+    viewReads = Objects.requireNonNullElse(viewReads, List.of());
   }
 
   /** Describes a job that changes only tables. */
@@ -34,22 +39,46 @@ public record JobPlan(
       Settings settings,
       long submitTimeMicros,
       List<String> jarUris) {
-    this(sql, stages, settings, submitTimeMicros, jarUris, null, List.of(), null);
+    this(sql, stages, settings, submitTimeMicros, jarUris, null, List.of(), null, List.of());
   }
 
   public JobPlan withVolumes(List<Volume> newVolumes) {
     return new JobPlan(
-        sql, stages, settings, submitTimeMicros, jarUris, catalogUpdate, newVolumes, fallback);
+        sql,
+        stages,
+        settings,
+        submitTimeMicros,
+        jarUris,
+        catalogUpdate,
+        newVolumes,
+        fallback,
+        viewReads);
   }
 
   public JobPlan withJarUris(List<String> newJarUris) {
     return new JobPlan(
-        sql, stages, settings, submitTimeMicros, newJarUris, catalogUpdate, volumes, fallback);
+        sql,
+        stages,
+        settings,
+        submitTimeMicros,
+        newJarUris,
+        catalogUpdate,
+        volumes,
+        fallback,
+        viewReads);
   }
 
   public JobPlan withFallback(@Nullable FallbackPlan newFallback) {
     return new JobPlan(
-        sql, stages, settings, submitTimeMicros, jarUris, catalogUpdate, volumes, newFallback);
+        sql,
+        stages,
+        settings,
+        submitTimeMicros,
+        jarUris,
+        catalogUpdate,
+        volumes,
+        newFallback,
+        viewReads);
   }
 
   /** Returns {@link #stages} and those of the fallback, in the order of ids. */

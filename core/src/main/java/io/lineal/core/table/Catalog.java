@@ -46,6 +46,16 @@ public interface Catalog {
      */
     default void omitColumn(int column) {}
 
+    /** Returns the column names of each schema that the table has had. */
+    default List<List<String>> listPastColumnNames() {
+      return List.of();
+    }
+
+    /** Returns the column names at {@code timeMillis}, or null if the table does not show them. */
+    default @Nullable List<String> findColumnNames(long timeMillis) {
+      return null;
+    }
+
     default SchemaGuesses getGuesses() {
       return SchemaGuesses.NONE;
     }

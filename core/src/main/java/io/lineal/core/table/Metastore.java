@@ -61,6 +61,11 @@ public interface Metastore {
 
     List<String> listViews(List<String> levels);
 
+    /** Notes that a query uses the view. One that the script has defined does not count. */
+    void recordRead(String name);
+
+    List<ViewRead> listReads();
+
     /** Creates or replaces a view, or drops it if {@code definition} is null. */
     void setView(String name, @Nullable ViewDefinition definition);
 

@@ -1,6 +1,8 @@
 package io.lineal.core.table;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.lineal.core.Digests;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param otherDialects the SQL of other engines, by dialect
  * @param inputColumns the columns that each table or view in {@code sql} had when the view was
  *     defined; empty for the views of other engines, and up to release 0.4.0
+ * @param definitionTimeMillis null unless the catalog has the view without {@code inputColumns}
  */
 public record ViewDefinition(
     String sql,
@@ -26,7 +29,8 @@ public record ViewDefinition(
     List<String> defaultNamespace,
     Map<String, String> properties,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> otherDialects,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> inputColumns) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> inputColumns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long definitionTimeMillis) {
   public ViewDefinition {
     // The stored form omits an empty map.
     otherDialects = Objects.requireNonNullElse(otherDialects, Map.of());
@@ -48,7 +52,15 @@ public record ViewDefinition(
         defaultNamespace,
         properties,
         Map.of(),
-        Map.of());
+        Map.of(),
+        null);
+  }
+
+  /** Returns a digest that a change of only properties or comments keeps. */
+  public String digestQuery() {
+    List<String> names = columns.stream().map(ColumnDescription::name).toList();
+    return Digests.computeDigest(
+        (defaultNamespace + "\0" + names + "\0" + sql).getBytes(StandardCharsets.UTF_8));
   }
 
   public ViewDefinition withProperties(Map<String, String> newProperties) {
@@ -60,6 +72,7 @@ public record ViewDefinition(
         defaultNamespace,
         newProperties,
         otherDialects,
-        inputColumns);
+        inputColumns,
+        definitionTimeMillis);
   }
 }

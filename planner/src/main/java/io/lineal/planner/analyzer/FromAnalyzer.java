@@ -48,13 +48,20 @@ final class FromAnalyzer {
         commonTable != null
             ? commonTable.createRead(context.registry())
             : restoreColumnOrder(
-                Namespace.getKey(name), context.namespace().readRelation(name, context), context);
+                name, "", context.namespace().readRelation(name, context), context);
     return relation.withQualifier(name.names.getLast());
   }
 
-  private static Relation restoreColumnOrder(String key, Relation input, QueryContext context) {
+  private static Relation restoreColumnOrder(
+      SqlIdentifier name, String keySuffix, Relation input, QueryContext context) {
     View view = context.namespace().getViews().findOpenView();
-    return view == null ? input : view.restoreColumnOrder(key, input);
+    if (view == null) {
+      return input;
+    }
+    return view.inputs.restoreColumnOrder(
+        Namespace.getKey(name) + keySuffix,
+        input,
+        view.isStored() ? context.namespace().findSourceTable(name, input) : null);
   }
 
   static Relation createSingleRow() {
@@ -118,7 +125,7 @@ final class FromAnalyzer {
     Relation rows = context.namespace().readSnapshot(table.name(), version, context.registry());
     // A branch has the table's current columns.
     return (version instanceof TableVersion.Reference(String refName)
-            ? restoreColumnOrder(Namespace.getKey(table.name()) + "@" + refName, rows, context)
+            ? restoreColumnOrder(table.name(), "@" + refName, rows, context)
             : rows)
         .withQualifier(table.name().names.getLast());
   }

@@ -249,6 +249,19 @@ final class Namespace {
         context);
   }
 
+  /** Returns the table whose {@code rows} the open view has just read, or null for a view. */
+  Catalog.@Nullable Table findSourceTable(SqlIdentifier givenName, Relation rows) {
+    if (PathTables.findDefinition(givenName) == null) {
+      SqlIdentifier name = names.resolveName(givenName, views.findOpenView());
+      // A cache or the script's writes can replace the scan.
+      Catalog.Table table = pinnedTables.findPinnedTable(name);
+      if (table != null || names.isView(name)) {
+        return table;
+      }
+    }
+    return rows.plan() instanceof Scan scan ? scan.table() : null;
+  }
+
   private Relation readCatalogRelation(SqlIdentifier name, QueryContext context) {
     Relation table = findTable(name, context.registry());
     if (table != null) {
@@ -258,6 +271,7 @@ final class Namespace {
     if (definition == null) {
       throw NameResolver.createTableNotFoundError(name);
     }
+    names.getMetastore().getViews().recordRead(String.join(".", name.names));
     return views.readPersistentView(name, definition, context);
   }
 

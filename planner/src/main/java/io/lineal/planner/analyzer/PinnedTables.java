@@ -36,6 +36,11 @@ final class PinnedTables {
     return tables.values().stream().flatMap(Optional::stream).toList();
   }
 
+  /** Does not ask the catalog. */
+  Catalog.@Nullable Table findPinnedTable(SqlIdentifier name) {
+    return tables.getOrDefault(Dependency.getPinKey(name), Optional.empty()).orElse(null);
+  }
+
   void recordName(SqlIdentifier name) {
     namesByKey.putIfAbsent(Dependency.getPinKey(name), name);
   }

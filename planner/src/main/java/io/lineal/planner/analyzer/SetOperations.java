@@ -27,6 +27,10 @@ final class SetOperations {
     List<SqlNode> queries = listOperands(call);
     List<Relation> operands =
         Lists.map(queries, query -> QueryAnalyzer.analyzeQuery(query, context));
+    View view = context.namespace().getViews().findOpenView();
+    if (view != null) {
+      view.inputs.addSetOperation(operands);
+    }
     new JsonFieldOrder(context.namespace(), call).checkOperands(operands, queries);
     return combineRelations(
         call.getKind(), ((SqlSetOperator) call.getOperator()).isAll(), operands, call, context);

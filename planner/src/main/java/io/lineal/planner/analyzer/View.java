@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -51,13 +50,15 @@ final class View {
    */
   final Set<String> expressionNames = new HashSet<>();
 
+  final ViewInputs inputs;
+
   private final Map<String, PythonFunction> functions = new HashMap<>();
 
   /** Of the unqualified names in the query; null for the warehouse's default. */
   final @Nullable List<String> namespace;
 
   private final @Nullable String catalogName;
-  private final Map<String, List<String>> inputColumns = new TreeMap<>();
+  private final @Nullable Long definitionTimeMillis;
   private final String text;
   private final List<String> columnNames;
   private final boolean isInScript;
@@ -74,6 +75,8 @@ final class View {
     this.text = statement.text();
     this.columnNames = statement.columns();
     this.isInScript = true;
+    this.inputs = new ViewInputs();
+    this.definitionTimeMillis = null;
     this.query = statement.query();
   }
 
@@ -86,7 +89,8 @@ final class View {
     this.text = definition.sql();
     this.columnNames = Lists.map(definition.columns(), ColumnDescription::name);
     this.isInScript = false;
-    this.inputColumns.putAll(definition.inputColumns());
+    this.inputs = new ViewInputs(definition.inputColumns());
+    this.definitionTimeMillis = definition.definitionTimeMillis();
     this.queryNames = definition.queryColumnNames();
     this.queryTypes = Lists.map(definition.columns(), ColumnDescription::type);
   }
@@ -193,7 +197,11 @@ final class View {
           timeZone == null
               ? context.getTopLevel()
               : context.getTopLevel().withTimeZone(ZoneId.of(timeZone));
-      Relation rows = selectColumns(QueryAnalyzer.analyzeQuery(query, viewContext));
+      SqlNode node = query;
+      Relation rows =
+          selectColumns(
+              inputs.analyzeQuery(
+                  name, definitionTimeMillis, () -> QueryAnalyzer.analyzeQuery(node, viewContext)));
       return castColumns(rows, context).withNames(columnNames, name);
     } catch (LinealException e) {
       if (isInScript
@@ -226,25 +234,8 @@ final class View {
         Objects.requireNonNullElse(namespace, defaultNamespace),
         Map.of(),
         Map.of(),
-        inputColumns);
-  }
-
-  /**
-   * Gives the columns of a table or view the order that they had when this view was defined,
-   * because UNION, a column list and ORDER BY 1 use the positions of a star's columns.
-   */
-  Relation restoreColumnOrder(String inputKey, Relation input) {
-    if (isPersistent && isInScript) {
-      inputColumns.putIfAbsent(inputKey, input.getNames());
-    }
-    List<String> originalNames = inputColumns.get(inputKey);
-    return originalNames == null
-        ? input
-        : new Relation(
-            input.plan(),
-            Lists.select(
-                input.getVisibleColumns(),
-                ViewColumns.findOriginalOrder(originalNames, input.getNames())));
+        inputs.getOriginalNames(),
+        null);
   }
 
   /** Widens the columns to their original types, and refuses a change that could lose a value. */

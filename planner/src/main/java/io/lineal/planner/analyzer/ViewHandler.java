@@ -57,7 +57,8 @@ record ViewHandler(QueryContext context, NameResolver names) {
             query.defaultNamespace(),
             statement.properties(),
             Map.of(),
-            query.inputColumns()));
+            query.inputColumns(),
+            null));
   }
 
   private void alterView(ViewStatement.Alter statement) {

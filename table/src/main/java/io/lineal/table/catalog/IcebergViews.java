@@ -1,6 +1,7 @@
 package io.lineal.table.catalog;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.google.common.primitives.Longs;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -32,13 +33,18 @@ public final class IcebergViews {
   private static final String DIALECT = "spark";
   private static final String QUERY_COLUMN_NAMES = "spark.query-column-names";
   private static final String INPUT_COLUMNS = "lineal.input-columns";
+
+  /** Keeps the time of a definition without input columns across ALTER VIEW and a rename. */
+  private static final String DEFINITION_TIME = "lineal.definition-time-ms";
+
   private static final String JOB_ID = "lineal.job-id";
 
   /** The highest version id that the writer of a version had seen. */
   private static final String LAST_SEEN_ID = "lineal.last-seen-version-id";
 
   /** The properties that describe one version, although they belong to the view. */
-  static final Set<String> VERSION_PROPERTIES = Set.of(JOB_ID, QUERY_COLUMN_NAMES, INPUT_COLUMNS);
+  static final Set<String> VERSION_PROPERTIES =
+      Set.of(JOB_ID, QUERY_COLUMN_NAMES, INPUT_COLUMNS, DEFINITION_TIME);
 
   private IcebergViews() {}
 
@@ -61,6 +67,8 @@ public final class IcebergViews {
     Map<String, String> properties = new TreeMap<>(view.properties());
     String jobId = properties.remove(JOB_ID);
     String inputColumns = properties.remove(INPUT_COLUMNS);
+    Long storedTime =
+        Longs.tryParse(Objects.requireNonNullElse(properties.remove(DEFINITION_TIME), ""));
     // Another engine keeps the properties when it replaces the view.
     boolean isOwnVersion = jobId != null && (version.versionId() == 1 || isOfJob(version, jobId));
     List<String> queryNames =
@@ -81,7 +89,11 @@ public final class IcebergViews {
                 name,
                 () ->
                     Serialization.JSON.readValue(
-                        inputColumns, new TypeReference<Map<String, List<String>>>() {})));
+                        inputColumns, new TypeReference<Map<String, List<String>>>() {})),
+        isOwnVersion && inputColumns != null
+            ? null
+            : Objects.requireNonNullElse(
+                isOwnVersion ? storedTime : null, version.timestampMillis()));
   }
 
   private static Map<String, String> readDialects(ViewMetadata view) {
@@ -149,6 +161,9 @@ public final class IcebergViews {
     properties.put(QUERY_COLUMN_NAMES, String.join(",", view.queryColumnNames()));
     if (!view.inputColumns().isEmpty()) {
       properties.put(INPUT_COLUMNS, Serialization.JSON.valueToTree(view.inputColumns()).toString());
+    }
+    if (view.definitionTimeMillis() != null) {
+      properties.put(DEFINITION_TIME, view.definitionTimeMillis().toString());
     }
     // The reference REST server discards the summary of a new view.
     properties.put(JOB_ID, jobId);

@@ -143,11 +143,21 @@ public final class ReadValidator {
 
   static LinealException createSkewConflict(
       List<TableTarget> targets, String writerJobId, TableTarget input) {
+    return createSkewConflict(targets, writerJobId, "table " + input.name());
+  }
+
+  /** {@code targets} is empty for a job that changes only views. */
+  public static LinealException createSkewConflict(
+      List<TableTarget> targets, String writerJobId, String inputDescription) {
     return new LinealException(
         ErrorCode.COMMIT_CONFLICT,
-        "Cannot commit to the tables %s: job %s has changed table %s since this job read it, and its result depends on their earlier rows"
+        "Cannot commit to %s: job %s has changed %s since this job read it, and its result depends on their earlier rows"
             .formatted(
-                targets.stream().map(TableTarget::name).toList(), writerJobId, input.name()));
+                targets.isEmpty()
+                    ? "the views"
+                    : "the tables " + targets.stream().map(TableTarget::name).toList(),
+                writerJobId,
+                inputDescription));
   }
 
   static boolean hasMissedCommit(

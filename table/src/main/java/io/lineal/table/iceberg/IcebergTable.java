@@ -58,6 +58,7 @@ public final class IcebergTable implements Catalog.Table {
   private final List<ManifestFile> liveManifests;
   private final List<ManifestFile> deleteManifests;
   private final FilePruner pruner;
+  private final ColumnHistory columnHistory;
 
   /** The planner compares several plans, whose scans would each read the manifests again. */
   private final Map<@Nullable Expression, FileList> filesByPredicate = new HashMap<>();
@@ -100,6 +101,7 @@ public final class IcebergTable implements Catalog.Table {
     this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
     this.deleteManifests = manifests.listLiveManifests(snapshot, ManifestContent.DELETES);
     this.pruner = new FilePruner(schema, visibleSchema.columns(), metadata);
+    this.columnHistory = new ColumnHistory(store, metadata, excludedIds);
     NameMappings.checkReadable(name, metadata, visibleSchema);
     RetypedFields.checkReadable(name, metadata, visibleSchema, liveManifests);
   }
@@ -118,6 +120,16 @@ public final class IcebergTable implements Catalog.Table {
   @Override
   public List<Field> getSchema() {
     return schema;
+  }
+
+  @Override
+  public List<List<String>> listPastColumnNames() {
+    return columnHistory.listPastNames();
+  }
+
+  @Override
+  public @Nullable List<String> findColumnNames(long timeMillis) {
+    return columnHistory.findNames(timeMillis);
   }
 
   @Override

@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.ColumnDescription;
+import io.lineal.core.table.ViewDefinition;
+import io.lineal.core.type.DataType;
 import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.Files;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatalogViewTest extends CatalogFixture {
+  private static final String ITEMS_AND_OTHERS =
+      "CREATE TABLE items AS SELECT 10 price, 3 cost; CREATE TABLE others AS SELECT 20 price, 4 cost";
+  private static final String MOVE_COST = "ALTER TABLE items ALTER COLUMN cost FIRST";
+
   @BeforeEach
   void createTable() {
     runJob("CREATE TABLE t AS SELECT 1 a; CREATE VIEW v (b COMMENT 'next') AS SELECT a + 1 FROM t");
@@ -156,8 +167,7 @@ class CatalogViewTest extends CatalogFixture {
         "SELECT * FROM (TABLE items UNION ALL TABLE others) AS x(price, cost)"
       })
   void viewKeepsThePositionsOfItsInputsColumns(String query) {
-    runJob(
-        "CREATE TABLE items AS SELECT 10 price, 3 cost; CREATE TABLE others AS SELECT 20 price, 4 cost");
+    runJob(ITEMS_AND_OTHERS);
     runJob("CREATE VIEW w AS " + query);
     runJob("ALTER TABLE items ALTER COLUMN cost FIRST");
 
@@ -168,14 +178,6 @@ class CatalogViewTest extends CatalogFixture {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A column is moved below the `SELECT * ... UNION` of a temporary view, or of a view that Spark or release 0.4.0 has stored",
-      effect = "The rows of one operand have their values in other columns, as in Spark")
-  @ExpectedToFail(
-      value = "Such a view has no stored order of its inputs' columns",
-      withExceptions = AssertionError.class)
   void temporaryViewKeepsThePositionsOfItsInputsColumns() {
     runJob("CREATE TABLE items AS SELECT 10 price, 3 cost");
 
@@ -183,6 +185,120 @@ class CatalogViewTest extends CatalogFixture {
             readRows(
                 "CREATE TEMP VIEW w AS SELECT 20 price, 4 cost UNION ALL TABLE items; ALTER TABLE items ALTER COLUMN cost FIRST; TABLE w"))
         .containsExactlyInAnyOrder("10|3", "20|4");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      TABLE others UNION ALL TABLE items | SELECT 1
+      TABLE items UNION TABLE others | ALTER TABLE others ALTER COLUMN cost FIRST
+      TABLE items UNION TABLE others | DROP TABLE others & CREATE TABLE others AS SELECT 4 cost, 20 price
+      TABLE others UNION ALL TABLE items | DROP TABLE others & CREATE TABLE others AS SELECT 20 price, 4 cost
+      TABLE others UNION ALL TABLE items | ALTER VIEW w SET TBLPROPERTIES (k = 'v') & ALTER VIEW w RENAME TO x & ALTER VIEW x RENAME TO w
+      TABLE others UNION ALL SELECT * FROM items VERSION AS OF 'main' | ALTER TABLE items RENAME COLUMN price TO amount
+      SELECT * FROM (TABLE items UNION ALL TABLE others) AS x(price, cost) | ALTER TABLE others ALTER COLUMN cost FIRST
+      """)
+  void viewWithoutAStoredOrderUsesTheHistoryOfItsTables(String query, String laterJobs) {
+    runJob(ITEMS_AND_OTHERS);
+    storeViewWithoutOrder(query);
+    runJob(MOVE_COST);
+    List.of(laterJobs.split("&", -1)).forEach(this::runJob);
+
+    assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("10|3", "20|4");
+  }
+
+  @Test
+  void viewWithoutAStoredOrderFollowsTheStatementsOfItsScript() {
+    runJob(ITEMS_AND_OTHERS);
+    storeViewWithoutOrder("TABLE others UNION ALL TABLE items");
+
+    assertThat(readRows(MOVE_COST + "; INSERT INTO items VALUES (5, 30); TABLE w"))
+        .containsExactlyInAnyOrder("10|3", "20|4", "30|5");
+  }
+
+  @Test
+  void viewWithoutAStoredOrderKeepsOperandsThatWerePermutedAtItsDefinition() {
+    runJob(ITEMS_AND_OTHERS);
+    runJob(MOVE_COST);
+    storeViewWithoutOrder("TABLE others UNION ALL TABLE items");
+    runJob("ALTER TABLE items SET TBLPROPERTIES (k = 'v')");
+    assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("3|10", "20|4");
+
+    runJob("ALTER TABLE items ALTER COLUMN price FIRST");
+    assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("10|3", "20|4");
+  }
+
+  @Test
+  void viewIsRefusedIfItDependsOnAnOrderThatTheHistoryHasLost() {
+    runJob(ITEMS_AND_OTHERS);
+    storeViewWithoutOrder("TABLE others UNION ALL TABLE items");
+    truncateHistoryAfterMove();
+
+    assertFailure("TABLE w", ErrorCode.SQL_INVALID, "define it again");
+    runJob("CREATE OR REPLACE VIEW w AS TABLE others UNION ALL SELECT price, cost FROM items");
+    assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("10|3", "20|4");
+  }
+
+  @Test
+  void snapshotsShowTheOrderWithoutTheMetadataLog() {
+    runJob(ITEMS_AND_OTHERS);
+    storeViewWithoutOrder("TABLE others UNION ALL TABLE items");
+    runJob("INSERT INTO items VALUES (30, 5)");
+    truncateHistoryAfterMove();
+
+    assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("10|3", "20|4", "30|5");
+  }
+
+  @Test
+  void viewThatNamesItsColumnsNeedsNoHistory() {
+    runJob(ITEMS_AND_OTHERS);
+    storeViewWithoutOrder("TABLE others UNION ALL SELECT cost, price FROM items");
+    truncateHistoryAfterMove();
+
+    assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("3|10", "20|4");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "Columns are reordered below the `SELECT * ... UNION` of a view that Spark or release 0.4.0 has stored, and [no table's history](docs/reference/ddl.md#views) shows it, as after `DROP TABLE`",
+      effect = "The rows of one operand have their values in other columns, as in Spark")
+  @ExpectedToFail(
+      value = "Nothing has stored the earlier order of the input's columns",
+      withExceptions = AssertionError.class)
+  void viewWithoutAStoredOrderKeepsThePositionsOfARecreatedTable() {
+    runJob(ITEMS_AND_OTHERS);
+    storeViewWithoutOrder("TABLE others UNION ALL TABLE items");
+    runJob("DROP TABLE items");
+    runJob("CREATE TABLE items AS SELECT 3 cost, 10 price");
+
+    assertThat(readRows("TABLE w")).containsExactlyInAnyOrder("10|3", "20|4");
+  }
+
+  private void truncateHistoryAfterMove() {
+    runJob(MOVE_COST);
+    runJob("ALTER TABLE items SET TBLPROPERTIES ('write.metadata.previous-versions-max' = '1')");
+  }
+
+  /** Creates the view w (price, cost) as Spark and release 0.4.0 do. */
+  private void storeViewWithoutOrder(String query) {
+    if (isRest()) {
+      // Unlike a deployed catalog, the test server keeps its metadata files in memory.
+      for (TableMetadata table : List.of(loadMetadata("items"), loadMetadata("others"))) {
+        TableMetadataParser.overwrite(
+            table, Files.localOutput(table.metadataFileLocation().replaceFirst("^file:/+", "/")));
+      }
+    }
+    List<String> names = List.of("price", "cost");
+    List<ColumnDescription> columns =
+        names.stream().map(name -> new ColumnDescription(name, DataType.INT, false, null)).toList();
+    ViewDefinition view =
+        new ViewDefinition(query, columns, names, null, List.of(namespace), Map.of());
+    applyChange(new CatalogChange.SetView(List.of(namespace, "w"), null, view), List.of());
   }
 
   @Test

@@ -3,17 +3,18 @@ package io.lineal.testing.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.testsupport.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Other jobs commit between a job's planning and its commit. */
 class WriteSkewTest extends CatalogFixture {
   private static final String SETUP =
       "CREATE TABLE a AS SELECT 1 id; CREATE TABLE b AS SELECT 2 id; CREATE TABLE c AS SELECT 3 id; CREATE TABLE e (id INT); CREATE TABLE f (id INT)";
+  private static final String VIEWS =
+      "; CREATE VIEW v AS TABLE b; CREATE VIEW nested AS TABLE v; CREATE VIEW constant AS SELECT 7 id";
 
   @ParameterizedTest
   @CsvSource(
@@ -38,24 +39,58 @@ class WriteSkewTest extends CatalogFixture {
     runJob(sql);
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A job publishes its result by replacing a view, which an overlapping job has read to write the first job's input",
-      effect = "Both commit, although no serial order gives their result (write skew)")
-  @ExpectedToFail(
-      value = "The definition of a view does not count as read",
-      withExceptions = AssertionError.class)
-  void replacedViewIsAChangeOfItsReader() {
-    runJob(SETUP + "; CREATE VIEW v AS TABLE b");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      INSERT OVERWRITE a TABLE v | CREATE TABLE d AS TABLE a; CREATE OR REPLACE VIEW v AS TABLE d
+      INSERT OVERWRITE a TABLE nested | CREATE OR REPLACE VIEW v AS TABLE c; SELECT assert_true(sum(id) = 1) FROM a
+      INSERT OVERWRITE a TABLE constant | INSERT INTO e TABLE a; DROP VIEW constant
+      CREATE OR REPLACE VIEW constant AS SELECT 8 id; SELECT assert_true(sum(id) = 2) FROM v | CREATE OR REPLACE VIEW v AS TABLE c; SELECT assert_true(sum(id) = 7) FROM constant
+      """)
+  void replacedViewIsAChangeOfItsReader(String sql, String otherSql) {
+    for (List<String> scripts : List.of(List.of(sql, otherSql), List.of(otherSql, sql))) {
+      createNamespace();
+      runJob(SETUP + VIEWS);
 
-    assertThatThrownBy(
-            () ->
-                runAroundAction(
-                    "INSERT OVERWRITE a TABLE v",
-                    () -> runJob("CREATE TABLE d AS TABLE a; CREATE OR REPLACE VIEW v AS TABLE d")))
-        .hasMessageContaining("since this job read it");
+      assertThatThrownBy(() -> runAroundAction(scripts.getFirst(), () -> runJob(scripts.getLast())))
+          .hasMessageContaining("since this job read it");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE d AS TABLE c; CREATE OR REPLACE VIEW v AS TABLE d",
+        "INSERT INTO e TABLE a; CREATE OR REPLACE VIEW v AS TABLE b",
+        "INSERT INTO e TABLE a; ALTER VIEW v SET TBLPROPERTIES (k = 'v')",
+        "INSERT INTO e TABLE a; CREATE OR REPLACE VIEW constant AS TABLE e",
+        "INSERT INTO e SELECT * FROM a WHERE id > 5; CREATE OR REPLACE VIEW v AS TABLE e"
+      })
+  void changeOfAViewWithoutACycleIsNoConflict(String otherSql) {
+    String sql = "INSERT INTO a TABLE v";
+    for (List<String> scripts : List.of(List.of(sql, otherSql), List.of(otherSql, sql))) {
+      createNamespace();
+      runJob(SETUP + VIEWS);
+
+      runAroundAction(scripts.getFirst(), () -> runJob(scripts.getLast()));
+
+      assertThat(readRows("TABLE a")).containsExactlyInAnyOrder("1", "2");
+    }
+  }
+
+  @Test
+  void jobThatLostAgainstAViewsReplacementSucceedsWhenRepeated() {
+    runJob(SETUP + VIEWS);
+    String sql = "INSERT INTO a SELECT id + 10 FROM v";
+    String otherSql = "INSERT INTO e TABLE a; CREATE OR REPLACE VIEW v AS TABLE e";
+    assertThatThrownBy(() -> runAroundAction(sql, () -> runJob(otherSql)))
+        .hasMessageContaining("view " + namespace + ".v since this job read it");
+
+    runJob(sql);
+
+    assertThat(readRows("TABLE a")).containsExactlyInAnyOrder("1", "11");
   }
 
   @Test
