@@ -15,6 +15,7 @@ A model tester ran real processes, on four cores of a machine whose load average
 | --- | --- | --- |
 | Cleanup after a refused publication on MinIO | 7 | 3 losses, and none after the fix |
 | Abort, cancellation, `abandon`, `force`, and later exports beside a blocked transaction | 9 | 1 loss, and none after the fix. An aborted, cancelled or abandoned export never appeared |
+| A killed standalone run whose directory is written before the next run | 1 | A loss, and none after the fix |
 | A restore with a failed job's export: in the backup, superseded, or with a later partition | 3, after the fix | Only the first was published |
 | A cancellation while the store answers 503: for 10 s, with a failover, and beyond the job's end | 3 | Each export was published, with `_SUCCESS` |
 | Nested directories, hidden ones and a link to a table, in three export modes | 30 | As the manual says |
@@ -40,4 +41,4 @@ The order of files and `_SUCCESS`, the conflicts of appends and the refused path
 
 The cancelled job in the lasting outage ended after 166 s, not 60 s: that time starts at the first failure, and each attempt retries its request for about 40 s.
 
-Not tried: Amazon S3, NFS, a killed standalone run whose directory is written before its recovery, and the deletion of a staged file during a large commit's retries.
+Not tried: Amazon S3, NFS, and the deletion of a staged file during a large commit's retries.

@@ -12,15 +12,17 @@
 | `out/day=1` | A confirmed dynamic overwrite of `out` | Deleted |
 | `out` | Another tool's file | Deleted |
 
+The recovery of a killed standalone run, by an unrelated query's run, also deleted a later file.
+
 **Cause.** A staging table orders only the exports to its own path. That sufficed while the job itself published, but cleanup tries for 30 days.
 
-**Fix.** A publication for an ended job is refused while it would delete a file that is newer than its transaction's decision, by the stores' clocks.
+**Fix.** A publication for an ended job or an abandoned run is refused while it would delete a file that is newer than its transaction's decision, by the stores' clocks.
 The export stays staged, because the same transaction may have deleted its rows from a table, and it is published once the file is gone.
 A first version compared with the time of the snapshot. A query that completed a blocked transaction then still deleted a confirmed export to a partition, because that snapshot is new.
 Recording the directory's listing at the first attempt needs no clock, but was not built: the store that refuses the publication can refuse that record too.
 
 **Cost.** Two more listings per late attempt, and none for a running job.
 
-**Remains.** A file that is moved in with an old modification time is still replaced. After a restore the times are those of the copies, so a failed job's export can stay staged.
+**Remains.** A cluster's next leader publishes a running job's export without this check. A file that is moved in with an old modification time is still replaced. After a restore the times are those of the copies, so a failed job's export can stay staged.
 
 **Tests.** `DecidedExportTest.latePublicationKeepsALaterExportToAPartition`, `finishedTransactionKeepsFilesThatFollowItsDecision` and `latePublicationReplacesEarlierFiles`.

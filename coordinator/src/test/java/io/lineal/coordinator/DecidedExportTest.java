@@ -136,9 +136,17 @@ class DecidedExportTest {
     assertRowIsMoved();
   }
 
-  @Test
-  void finishedTransactionKeepsFilesThatFollowItsDecision() throws InterruptedException {
-    fixture.killRun(sql, null, "/start.json");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void finishedTransactionKeepsFilesThatFollowItsDecision(boolean isLogLost)
+      throws InterruptedException {
+    if (isLogLost) {
+      fixture.killRun(sql, null, "/start.json");
+    } else {
+      store.crashAfterWriteTo(ATTEMPT_URI_PART);
+      fixture.runRequest(store, fixture.createRequest(sql, null));
+      assertThat(store.hasCrashed()).isTrue();
+    }
     long killMillis = System.currentTimeMillis();
     Store writer = cluster.createStore().asStore();
     // A file system's clock can lag by some milliseconds.

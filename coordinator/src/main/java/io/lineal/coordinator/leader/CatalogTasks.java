@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 record CatalogTasks(
     Store store,
     StateLayout layout,
+    boolean isAbandonedRun,
     CommitTimeouts timeouts,
     CatalogProgress progress,
     Runnable leadershipCheck,
@@ -164,13 +165,18 @@ record CatalogTasks(
    * Returns the permanent failures. Cleanup repeats an export but no other step, so they must not
    * keep the job from its renames.
    */
-  private static List<LinealException> publishExports(
+  private List<LinealException> publishExports(
       Store jobStore, Command.UpdateCatalog command, Runnable progressListener) {
     List<LinealException> failures = new ArrayList<>();
     for (TableTarget target :
         new DecidedExports(jobStore).filterExports(command.job().listTargets())) {
       try {
-        new ExportPublisher(jobStore, target, progressListener).publishExportSerially();
+        ExportPublisher publisher = new ExportPublisher(jobStore, target, progressListener);
+        if (isAbandonedRun) {
+          // Days can have passed since the run's death.
+          publisher.checkNoLaterFiles(command.job().listTransactionUris().lastEntry().getValue());
+        }
+        publisher.publishExportSerially();
       } catch (LinealException e) {
         if (e.getCode() == ErrorCode.STORE_UNAVAILABLE || e instanceof CommitBlockedException) {
           throw e;

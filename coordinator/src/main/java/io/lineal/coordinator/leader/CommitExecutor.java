@@ -110,6 +110,7 @@ final class CommitExecutor {
         new CatalogTasks(
             context.store(),
             context.layout(),
+            context.isAbandonedRun(),
             timeouts,
             catalogProgress,
             ownershipCheck,

@@ -62,14 +62,13 @@ public record DecidedExports(Store store) {
   /** Publishes those of {@code exports} that have one of {@code commits}, even if others fail. */
   public void publishCommits(
       List<TableTarget> exports, List<TableCommit> commits, String transactionUri) {
-    TransactionDirectory transaction = new TransactionDirectory(store, transactionUri);
     RuntimeException failure = null;
     for (TableTarget export : exports) {
       try {
         commits.stream()
             .filter(commit -> commit.isTo(export))
             .forEach(
-                commit -> new ExportPublisher(store, export).publishIfCurrent(commit, transaction));
+                commit -> new ExportPublisher(store, export).publishIfCurrent(commit, transactionUri));
       } catch (RuntimeException e) {
         failure = e;
       }

@@ -90,23 +90,25 @@ public final class ExportPublisher {
    * Publishes for a job that may have ended long ago. Does nothing if a later export has superseded
    * {@code commit}, or the table was deleted.
    */
-  void publishIfCurrent(TableCommit commit, TransactionDirectory transaction) {
+  void publishIfCurrent(TableCommit commit, String transactionUri) {
     TableMetadata table = catalog.loadMetadata();
     if (table != null
         && table.currentSnapshot() != null
         && table.currentSnapshot().snapshotId() == commit.snapshotId()) {
-      if (!isPublished(table)) {
-        checkNoLaterFiles(table, transaction);
-      }
+      checkNoLaterFiles(transactionUri);
       publishExport();
     }
   }
 
   /** The staging table orders neither other tools nor exports to a parent or a partition. */
-  private void checkNoLaterFiles(TableMetadata table, TransactionDirectory transaction) {
+  public void checkNoLaterFiles(String transactionUri) {
+    TableMetadata table = loadTable();
+    if (isPublished(table)) {
+      return;
+    }
     // A blocked transaction commits long after its decision, which a purge can delete.
     long decisionMillis =
-        transaction.findDecisionTimeMillis().orElse(table.currentSnapshot().timestampMillis());
+        new TransactionDirectory(store, transactionUri).findDecisionTimeMillis().orElse(table.currentSnapshot().timestampMillis());
     String laterUri =
         new ExportedFiles(store, table).findLaterFile(destination.uri(), decisionMillis);
     if (laterUri != null) {
