@@ -68,7 +68,8 @@ public record DecidedExports(Store store) {
         commits.stream()
             .filter(commit -> commit.isTo(export))
             .forEach(
-                commit -> new ExportPublisher(store, export).publishIfCurrent(commit, transactionUri));
+                commit ->
+                    new ExportPublisher(store, export).publishIfCurrent(commit, transactionUri));
       } catch (RuntimeException e) {
         failure = e;
       }

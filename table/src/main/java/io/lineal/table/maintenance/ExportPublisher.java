@@ -108,7 +108,9 @@ public final class ExportPublisher {
     }
     // A blocked transaction commits long after its decision, which a purge can delete.
     long decisionMillis =
-        new TransactionDirectory(store, transactionUri).findDecisionTimeMillis().orElse(table.currentSnapshot().timestampMillis());
+        new TransactionDirectory(store, transactionUri)
+            .findDecisionTimeMillis()
+            .orElse(table.currentSnapshot().timestampMillis());
     String laterUri =
         new ExportedFiles(store, table).findLaterFile(destination.uri(), decisionMillis);
     if (laterUri != null) {
