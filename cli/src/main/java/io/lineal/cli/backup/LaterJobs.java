@@ -27,6 +27,7 @@ import io.lineal.transaction.TransactionRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a state directory that is restored without its tables what has happened there since. */
 final class LaterJobs {
+  /** The pending jobs that may have ended, and the jobs that the state lacks. */
+  private record Findings(Set<String> staleIds, List<JobIdentity> laterJobs) {}
+
   static final String RECORD_SUFFIX = "/record.json";
 
   private final Store store;
@@ -82,10 +86,29 @@ final class LaterJobs {
       logFailure(e);
       return;
     }
-    updateState(stateUri, jobs);
+    StateLayout layout = new StateLayout(stateUri);
+    Findings findings = inspectJobs(stateUri, jobs);
+    RestoredJobs restoredJobs = new RestoredJobs(store, layout);
+    findings.staleIds().forEach(jobId -> restoredJobs.addMark(jobId, RestoredJobs.Mark.STALE));
+    JobHistory history = new JobHistory(store, layout);
+    findings.laterJobs().forEach(job -> addKey(history, job));
   }
 
-  private void updateState(String stateUri, JobTable jobs) {
+  /** Returns the pending jobs whose directories are restored, and that nothing shows to be ended. */
+  Set<String> listContinuingJobIds(String stateUri) {
+    JobTable jobs = OpenCommits.replayLog(store, stateUri);
+    Set<String> jobIds = new HashSet<>();
+    for (DurableJob job : jobs.getRunningJobs()) {
+      String markerUri = PendingJobMarkers.findUri(job.getSubmission());
+      if (markerUri != null && restored.containsFile(markerUri)) {
+        jobIds.add(job.getId());
+      }
+    }
+    jobIds.removeAll(inspectJobs(stateUri, jobs).staleIds());
+    return jobIds;
+  }
+
+  private Findings inspectJobs(String stateUri, JobTable jobs) {
     Map<String, DurableJob> pendingJobs =
         Maps.uniqueIndex(jobs.getRunningJobs(), DurableJob::getId);
     JobHistory history = new JobHistory(store, new StateLayout(stateUri));
@@ -108,21 +131,21 @@ final class LaterJobs {
             .toList();
     UnmarkedJobs unmarkedJobs = new UnmarkedJobs(store, records, copiedUris, isEndedInBackup);
     // Running an ended job could replace the rows of a later one, or append those of its own rerun.
-    RestoredJobs restoredJobs = new RestoredJobs(store, new StateLayout(stateUri));
+    Set<String> staleIds = new HashSet<>();
     for (DurableJob job : pendingJobs.values()) {
       String markerUri = PendingJobMarkers.findUri(job.getSubmission());
       if (markerUri != null
           && (laterJobLists.stream().anyMatch(running -> running.provesEnd(job.getId()))
               || mayHaveEnded(job, markerUri, unmarkedJobs))) {
-        restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE);
+        staleIds.add(job.getId());
       }
     }
-    Stream.concat(records.stream(), streamMarkedRecords())
+    return new Findings(staleIds, Stream.concat(records.stream(), streamMarkedRecords())
         .filter(isOwn)
         .map(TransactionRecord::job)
         .distinct()
         .filter(job -> !pendingJobs.containsKey(job.jobId()) && !isEndedInBackup.test(job.jobId()))
-        .forEach(job -> addKey(history, job));
+        .toList());
   }
 
   /** Returns whether the log of {@code job} has the start of a transaction, or of a later one. */

@@ -120,6 +120,7 @@ public final class Restore {
     if (roots.containsKey(Backup.STATE) && !roots.containsKey(Backup.WAREHOUSE)) {
       new CatalogJobs(store, roots.get(Backup.STATE)).markPendingJobs();
     }
+    new StaleMarks(store, backupUri, index, listOriginalUris()).deleteObsoleteMarks(roots);
     markerUris.reversed().forEach(uri -> store.deleteObjects(List.of(uri)));
     return summary;
   }
@@ -218,7 +219,7 @@ public final class Restore {
   }
 
   private Set<String> listOriginalUris() {
-    return listTargets(index.roots()).stream().map(Target::uri).collect(Collectors.toSet());
+    return listTargets(index.roots()).stream().filter(target -> !target.entry().describesDirectory()).map(Target::uri).collect(Collectors.toSet());
   }
 
   private static RestCatalogClient openCatalog(Map<String, String> roots) {
