@@ -94,7 +94,9 @@ final class LaterJobs {
     findings.laterJobs().forEach(job -> addKey(history, job));
   }
 
-  /** Returns the pending jobs whose directories are restored, and that nothing shows to be ended. */
+  /**
+   * Returns the pending jobs whose directories are restored, and that nothing shows to be ended.
+   */
   Set<String> listContinuingJobIds(String stateUri) {
     JobTable jobs = OpenCommits.replayLog(store, stateUri);
     Set<String> jobIds = new HashSet<>();
@@ -140,12 +142,15 @@ final class LaterJobs {
         staleIds.add(job.getId());
       }
     }
-    return new Findings(staleIds, Stream.concat(records.stream(), streamMarkedRecords())
-        .filter(isOwn)
-        .map(TransactionRecord::job)
-        .distinct()
-        .filter(job -> !pendingJobs.containsKey(job.jobId()) && !isEndedInBackup.test(job.jobId()))
-        .toList());
+    return new Findings(
+        staleIds,
+        Stream.concat(records.stream(), streamMarkedRecords())
+            .filter(isOwn)
+            .map(TransactionRecord::job)
+            .distinct()
+            .filter(
+                job -> !pendingJobs.containsKey(job.jobId()) && !isEndedInBackup.test(job.jobId()))
+            .toList());
   }
 
   /** Returns whether the log of {@code job} has the start of a transaction, or of a later one. */

@@ -219,7 +219,10 @@ public final class Restore {
   }
 
   private Set<String> listOriginalUris() {
-    return listTargets(index.roots()).stream().filter(target -> !target.entry().describesDirectory()).map(Target::uri).collect(Collectors.toSet());
+    return listTargets(index.roots()).stream()
+        .filter(target -> !target.entry().describesDirectory())
+        .map(Target::uri)
+        .collect(Collectors.toSet());
   }
 
   private static RestCatalogClient openCatalog(Map<String, String> roots) {

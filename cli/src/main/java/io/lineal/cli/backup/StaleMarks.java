@@ -42,7 +42,9 @@ final class StaleMarks {
     StateLayout copyLayout = new StateLayout(Uris.resolveUri(backupUri, Backup.STATE));
     try {
       Set<String> jobIds = new HashSet<>(marks.listJobIds(RestoredJobs.Mark.STALE));
-      new RestoredJobs(store, copyLayout).listJobIds(RestoredJobs.Mark.STALE).forEach(jobIds::remove);
+      new RestoredJobs(store, copyLayout)
+          .listJobIds(RestoredJobs.Mark.STALE)
+          .forEach(jobIds::remove);
       if (!jobIds.isEmpty() && hasOnlyCopiedJobs(layout)) {
         jobIds.retainAll(
             new LaterJobs(store, index, roots, copiedUris).listContinuingJobIds(stateUri));

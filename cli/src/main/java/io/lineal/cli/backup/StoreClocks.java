@@ -110,7 +110,8 @@ final class StoreClocks {
 
   /**
    * The instant is the next tick of the coarsest clock. The readings of the other clocks before and
-   * after that tick bound their times at the instant.
+   * after that tick bound their times at the instant. A write between such bounds repeats the cut,
+   * so among equally coarse clocks that of the job log and the commits gives the tick.
    */
   private Predicate<Store.ObjectInfo> measureInstant(Map<String, String> probeUrisByClock) {
     Map<String, String> otherUris = new HashMap<>(probeUrisByClock);
@@ -119,7 +120,11 @@ final class StoreClocks {
     String reference =
         lowerBounds.entrySet().stream()
             .filter(time -> otherUris.containsKey(time.getKey()))
-            .max(Comparator.comparing(time -> isWholeSecond(time.getValue())))
+            .max(
+                Comparator.<Map.Entry<String, Long>, Boolean>comparing(
+                        time -> isWholeSecond(time.getValue()))
+                    .thenComparing(time -> datesRoot(time.getKey(), Backup.STATE))
+                    .thenComparing(time -> datesRoot(time.getKey(), Backup.WAREHOUSE)))
             .map(Map.Entry::getKey)
             .orElse(null);
     long lastTickMillis = 0;
@@ -144,6 +149,11 @@ final class StoreClocks {
       upperBounds.put(reference, lastTickMillis);
     }
     return createPredicate(lowerBounds, upperBounds);
+  }
+
+  private boolean datesRoot(String clock, String rootName) {
+    String uri = sources.roots().get(rootName);
+    return uri != null && clock.equals(identifyClock(uri));
   }
 
   private Predicate<Store.ObjectInfo> createPredicate(

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Backs up the local table a, and the table e on an S3 server with another clock. */
+/** Backs up directories whose stores have different clocks. */
 @Slow
 @Timeout(240)
 class BackupClockTest {
@@ -35,6 +35,7 @@ class BackupClockTest {
 
   @TempDir private Path directory;
 
+  /** The table a is local, and the table e is on an S3 server. */
   @ParameterizedTest
   @CsvSource({
     "-PT1H, 1,    true,  a, e",
@@ -81,6 +82,39 @@ class BackupClockTest {
       String sql = "SELECT max(a.id), max(e.id), count(*) FROM a, iceberg.`%s/e` e";
       // The log precedes or follows both commits too, so no job repeats one of them.
       assertThat(fixture.queryRows(sql.formatted(EXTERNAL_URI))).isIn("[[1, 1, 2]]", "[[2, 2, 6]]");
+    }
+  }
+
+  /** The state's server gets a write before each reading of any clock, like a busy job log. */
+  @ParameterizedTest
+  @CsvSource({"first, second", "second, first"})
+  void writesToTheServerOfTheStateRepeatNoCut(String stateBucket, String otherBucket)
+      throws Exception {
+    try (MinioServer first = MinioServer.startServer(directory.resolve("first"), "first");
+        MinioServer second = MinioServer.startServer(directory.resolve("second"), "second")) {
+      Map<String, String> environment = first.getEnvironment();
+      environment.put(
+          "LINEAL_S3_ENDPOINTS", "second=" + second.getEnvironment().get("AWS_ENDPOINT_URL"));
+      String stateUri = "s3://%s/state".formatted(stateBucket);
+      try (BackupFixture fixture =
+          new BackupFixture(
+              directory, environment, stateUri, "s3://%s/warehouse".formatted(otherBucket))) {
+        fixture.startCluster();
+        fixture.runJob("CREATE TABLE a AS SELECT 1 AS id");
+        fixture.stopCluster();
+        AtomicInteger writeCount = new AtomicInteger();
+
+        fixture.createBackup(
+            (methodName, uri) -> {
+              if (methodName.startsWith("put") && uri.contains("/.lineal-clock-")) {
+                fixture.store.putObject(
+                    stateUri + "/object-" + writeCount.incrementAndGet(), List.of());
+              }
+            });
+
+        // An attempt has about 8 readings. All 50 attempts would have 400.
+        assertThat(writeCount).hasValueBetween(1, 100);
+      }
     }
   }
 
