@@ -16,6 +16,7 @@ A commit cannot tell if it is one of 0.4.0, another cluster, a standalone run or
 
 **Where the promise and safety conflict.** Take two histories after the same backup without a marker. In the first the job waits for workers until the state is lost. In the second it is cancelled, and its cleanup leaves no file.
 Only the lost log differs, so every restore treats both alike. Either the first job fails, or the second runs.
+A [recheck](../../rechecks/0.4.1-restore.md#the-cancelled-job-without-a-marker) confirmed this for a job that has written no file. A cluster of this release could leave evidence, by the second option below.
 
 - Without a later commit, the job runs, as in 0.4.0. A cancelled overwrite then takes effect. This is a known issue.
 - If both histories continue with a commit that cannot tell, an overwrite would replace confirmed rows, and the original of a rerun would append twice. The job fails, has changed nothing, and frees its key. This is the only job with a table that 0.4.0 continued, and that can now fail although it had not ended.
