@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +92,28 @@ class StandaloneWriteSkewTest {
       runScript(fixture, COPY_TO_A);
       assertThat(fixture.cluster.listFiles("warehouse"))
           .noneMatch(uri -> uri.contains("_lineal-committing"));
+    }
+  }
+
+  @Test
+  void cleanupDeletesTheTemporaryFileOfAnInterruptedArchiving() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, COPY_TO_A);
+      Path archivedFile;
+      try (Stream<Path> paths = Files.walk(directory)) {
+        archivedFile =
+            paths
+                .filter(path -> path.getParent().endsWith("_lineal-committed/writes"))
+                .findFirst()
+                .orElseThrow();
+      }
+      Path temporaryFile =
+          Files.copy(archivedFile, archivedFile.resolveSibling(".lineal-0123456789abcdef.tmp"));
+
+      runScript(fixture, COPY_TO_A);
+
+      assertThat(temporaryFile).doesNotExist();
+      assertThat(archivedFile).exists();
     }
   }
 

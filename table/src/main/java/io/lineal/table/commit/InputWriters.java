@@ -119,23 +119,34 @@ public final class InputWriters {
         store.listObjects(JobLayout.getAnnouncementDirectory(target, jobId)).stream()
             .map(Store.ObjectInfo::uri)
             .toList();
+    String archiveUri =
+        JobLayout.getAnnouncementArchive(target.location()) + (isOnlyWrite ? WRITES_DIRECTORY : "");
     for (String uri : commits.isEmpty() ? List.<String>of() : uris) {
       byte[] content = AtomicFiles.isTemporaryFile(uri) ? null : store.readObject(uri);
       if (content != null) {
         long sequenceNumber =
             commits.stream().mapToLong(TableCommit::sequenceNumber).max().orElse(0);
         store.putObject(
-            Uris.resolveUri(
-                JobLayout.getAnnouncementArchive(target.location())
-                    + (isOnlyWrite ? WRITES_DIRECTORY : ""),
-                sequenceNumber + SEPARATOR + Uris.getFileName(uri)),
+            Uris.resolveUri(archiveUri, sequenceNumber + SEPARATOR + Uris.getFileName(uri)),
             List.of(ByteBuffer.wrap(content)));
       }
     }
     if (!uris.isEmpty()) {
+      deleteTemporaryFiles(store, archiveUri);
       store.deleteObjects(uris);
     }
     store.deleteEmptyDirectories(JobLayout.getAnnouncementRoot(target.location()));
+  }
+
+  /** A pass that is killed while it archives leaves one, but only in a file system. */
+  private static void deleteTemporaryFiles(Store store, String directoryUri) {
+    if (directoryUri.startsWith(Uris.FILE_PREFIX)) {
+      store.deleteObjects(
+          store.listDirectory(directoryUri).objects().stream()
+              .map(Store.ObjectInfo::uri)
+              .filter(AtomicFiles::isTemporaryFile)
+              .toList());
+    }
   }
 
   private static boolean isOnlyWrite(DefinitionChange change, TableCommit commit) {
