@@ -6,6 +6,7 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.Volume;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.testing.faults.commit.LoadGate;
@@ -14,6 +15,7 @@ import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.faults.workload.ReferenceEngine;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.TransactionDirectory;
+import io.lineal.transaction.TransactionRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -206,17 +208,11 @@ final class TableObserver {
   /**
    * The objects of a transaction are permanent once it is decided. A decision without a record only
    * prevents the start while cleanup runs, and must be deleted. An announcement stays only after a
-   * commit.
+   * commit to its table.
    */
   private boolean isOfDecidedTransaction(String uri) {
     if (uri.contains(JobLayout.getAnnouncementArchive("") + "/")) {
-      byte[] content = store.readObject(uri);
-      Outcome outcome =
-          content == null
-              ? null
-              : new TransactionDirectory(store, new String(content, StandardCharsets.UTF_8))
-                  .findOutcome();
-      return outcome != null && outcome.isCommitted();
+      return !AtomicFiles.isTemporaryFile(uri) && isAnnouncementOfCommit(uri);
     }
     if (!JobLayout.isTransactionObject(uri)) {
       return false;
@@ -224,5 +220,22 @@ final class TableObserver {
     TransactionDirectory directory =
         new TransactionDirectory(store, uri.substring(0, uri.lastIndexOf('/')));
     return directory.hasRecord() && directory.isDecided();
+  }
+
+  private boolean isAnnouncementOfCommit(String uri) {
+    byte[] content = store.readObject(uri);
+    if (content == null) {
+      return false;
+    }
+    TransactionDirectory directory =
+        new TransactionDirectory(store, new String(content, StandardCharsets.UTF_8));
+    TransactionRecord record = directory.findRecord();
+    Outcome outcome = directory.findOutcome();
+    return record != null
+        && outcome != null
+        && outcome.isCommitted()
+        && record.updates().stream()
+            .map(update -> JobLayout.getAnnouncementArchive(update.target().location()))
+            .anyMatch(archiveUri -> uri.startsWith(archiveUri + "/"));
   }
 }

@@ -29,6 +29,11 @@ final class TransferStream {
   private static final String TRANSFER =
       "INSERT INTO debits SELECT 1 AS amount; INSERT INTO credits SELECT 1 AS amount";
   private static final String SINGLE_COMMIT = "INSERT INTO credits SELECT 0 AS amount";
+
+  /** Reads another table, so it announces itself, and its cleanup archives that. */
+  private static final String DERIVED_COMMIT =
+      "INSERT INTO credits SELECT min(amount) - 1 AS amount FROM debits";
+
   private static final String QUERY =
       "SELECT (SELECT sum(amount) FROM debits), (SELECT sum(amount) FROM credits)";
 
@@ -36,6 +41,7 @@ final class TransferStream {
   private final String warehouse;
   private final Queue<String> violations = new ConcurrentLinkedQueue<>();
   private final AtomicInteger transferCount = new AtomicInteger();
+  private final AtomicInteger derivedCommitCount = new AtomicInteger();
   private final AtomicInteger queryCount = new AtomicInteger();
   private final List<CompletableFuture<Void>> loops;
   private volatile boolean stopRequested;
@@ -51,11 +57,12 @@ final class TransferStream {
     stopRequested = true;
     loops.forEach(CompletableFuture::join);
     int earlierTransferCount = transferCount.get();
+    int earlierDerivedCount = derivedCommitCount.get();
     int earlierQueryCount = queryCount.get();
     writeTables();
     readTables();
-    if (transferCount.get() == earlierTransferCount || queryCount.get() == earlierQueryCount) {
-      violations.add("P4: a transfer or its query has failed after the faults");
+    if (transferCount.get() == earlierTransferCount || derivedCommitCount.get() == earlierDerivedCount || queryCount.get() == earlierQueryCount) {
+      violations.add("P4: a transfer, its derived commit or its query has failed after the faults");
     }
     System.out.printf("Transfers: %s, with %s queries%n", transferCount, queryCount);
     return List.copyOf(violations);
@@ -75,6 +82,9 @@ final class TransferStream {
     if (runJob(TRANSFER) != null) {
       transferCount.incrementAndGet();
       var _ = runJob(SINGLE_COMMIT);
+      if (runJob(DERIVED_COMMIT) != null) {
+        derivedCommitCount.incrementAndGet();
+      }
     }
   }
 
