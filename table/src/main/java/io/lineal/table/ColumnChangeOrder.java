@@ -82,7 +82,7 @@ final class ColumnChangeOrder {
   private static LinealException createException(String name, String position) {
     return new LinealException(
         ErrorCode.SQL_UNSUPPORTED,
-        "The columns of table %s change %s, but a transaction changes them first; add COMMIT before ALTER TABLE"
+        "The columns of table %s change %s, but a transaction changes them first; add COMMIT before the ALTER TABLE that changes them"
             .formatted(name, position));
   }
 }
