@@ -122,6 +122,29 @@ class ReusedNameTest extends GatewayFixture {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A gateway sends a second copy of the request that [reserves a swapped REST name](ddl.md#commits), after a later job has dropped that table",
+      effect =
+          "Creating the table fails with `COMMIT_CONFLICT`, until the `DROP TABLE` that the error names")
+  @ExpectedToFail(
+      value = "A reservation does not show whether its swap has ended",
+      withExceptions = AssertionError.class)
+  void copyOfAReservationDoesNotReserveAFreeName() throws Exception {
+    runJob(TABLES);
+    List<RecordedRequest> creations =
+        recordChanges("DROP TABLE t; ALTER TABLE t_new RENAME TO t").stream()
+            .filter(copy -> new String(copy.body(), StandardCharsets.UTF_8).contains("_reserved_"))
+            .toList();
+    runJob("DROP TABLE t");
+
+    sendCopies(creations);
+
+    assertThat(tryInsert()).isTrue();
+  }
+
+  @Test
   void tokenThatCreatesNothingCanSwapNames() {
     runJob(TABLES);
     forbidCreations();
