@@ -61,7 +61,9 @@ final class TransferStream {
     int earlierQueryCount = queryCount.get();
     writeTables();
     readTables();
-    if (transferCount.get() == earlierTransferCount || derivedCommitCount.get() == earlierDerivedCount || queryCount.get() == earlierQueryCount) {
+    if (transferCount.get() == earlierTransferCount
+        || derivedCommitCount.get() == earlierDerivedCount
+        || queryCount.get() == earlierQueryCount) {
       violations.add("P4: a transfer, its derived commit or its query has failed after the faults");
     }
     System.out.printf("Transfers: %s, with %s queries%n", transferCount, queryCount);
