@@ -77,7 +77,13 @@ record NameSwaps(RestCatalogClient client, String jobId) {
       if (CatalogUpdater.isRepeatable(e)) {
         throw e;
       }
-      LOGGER.log(System.Logger.Level.WARNING, "Keeping a name's reservation: " + e.getMessage());
+      // A token that may not drop tables has just renamed one.
+      TableIdentifier released =
+          TableIdentifier.of(
+              reservation.namespace(), NameReservations.formatReleasedName(reservation.name()));
+      if (!Placeholders.isCreated(client.sendRename("tables", reservation, released))) {
+        LOGGER.log(System.Logger.Level.WARNING, "Keeping a name's reservation: " + e.getMessage());
+      }
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -26,6 +27,7 @@ record Placeholders(RestCatalogClient client) {
   private static final Duration RETENTION = Duration.ofHours(1);
 
   private static final int MAX_DELETION_COUNT = 8;
+  private static final int MAX_CREATION_ATTEMPT_COUNT = 3;
   private static final Map<String, Object> SCHEMA =
       Map.of(
           "type",
@@ -59,10 +61,28 @@ record Placeholders(RestCatalogClient client) {
     deleteExpired(namespace, "tables", this::loadTableProperties);
     deleteExpired(namespace, "views", this::loadViewProperties);
     if (formerKind.equals("views")) {
-      return isCreated(createTable(identifier, properties));
+      return tryCreate(() -> createTable(identifier, properties));
     }
     return client.advertisesEndpoint(Endpoint.V1_CREATE_VIEW)
-        && isCreated(createView(identifier, properties));
+        && tryCreate(() -> createView(identifier, properties));
+  }
+
+  /**
+   * A catalog that keeps failing this request must not stop a swap halfway. A gateway's error says
+   * nothing about the catalog, and an expired token fails the caller's next request too.
+   */
+  private static boolean tryCreate(Supplier<Response> creation) {
+    for (int attempt = 1; ; attempt++) {
+      Response response = creation.get();
+      if ((response.status() != 401 && response.status() != 500) || !response.hasErrorBody()) {
+        return isCreated(response);
+      }
+      if (attempt == MAX_CREATION_ATTEMPT_COUNT) {
+        LOGGER.log(
+            System.Logger.Level.WARNING, "Omitting a placeholder: " + response.describeReply());
+        return false;
+      }
+    }
   }
 
   /** Returns false if the catalog or the token forbids it, and throws after any other failure. */

@@ -152,7 +152,7 @@ public final class RestCatalogClient implements CatalogClient {
       }
     }
     for (String name : listNames(namespace, "views")) {
-      if (TransitName.matchesName(name)) {
+      if (isHiddenView(namespace, name)) {
         context.leadershipCheck().run();
         deleteView(TableIdentifier.of(namespace, name));
       }
@@ -182,6 +182,13 @@ public final class RestCatalogClient implements CatalogClient {
         || (TransitName.matchesName(name)
             && Placeholders.isPlaceholder(
                 openTable(TableIdentifier.of(namespace, name)).loadMetadata()));
+  }
+
+  /** A name with a job's id needs no request, and a namespace can have hundreds of those. */
+  private boolean isHiddenView(Namespace namespace, String name) {
+    return TransitName.hasJobId(name)
+        || (TransitName.matchesName(name)
+            && new Placeholders(this).hasPlaceholderView(TableIdentifier.of(namespace, name)));
   }
 
   @Override
@@ -266,7 +273,7 @@ public final class RestCatalogClient implements CatalogClient {
   @Override
   public List<String> listViews(Namespace namespace) {
     return listNames(namespace, "views").stream()
-        .filter(name -> !TransitName.matchesName(name))
+        .filter(name -> !isHiddenView(namespace, name))
         .toList();
   }
 
@@ -332,7 +339,11 @@ public final class RestCatalogClient implements CatalogClient {
     }
     Response response = RestClient.fetchResource(url);
     if (!endpoints.isEmpty()) {
-      return response.isCatalogError(404) ? null : response;
+      // Iceberg's JDBC catalog advertises views also if its schema has none.
+      boolean lacksViews =
+          endpoint.path().contains("/views")
+              && (response.isCatalogError(406) || response.isCatalogError(501));
+      return lacksViews || response.isCatalogError(404) ? null : response;
     }
     if (ABSENT_STATUSES.contains(response.status()) && response.getMeaning() != Meaning.REFUSAL) {
       // A missing route has no error body. Unlike an outage, it spares the other routes, and lasts.

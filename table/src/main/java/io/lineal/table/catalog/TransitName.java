@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransitName {
   private static final String PREFIX = "_lineal_";
+  private static final Pattern NAME_WITH_JOB_ID =
+      Pattern.compile(PREFIX + "\\d{8}_\\d{9}_\\w+_\\d+");
 
   private final RestCatalogClient client;
   private final RequestRecords requests;
@@ -55,6 +58,10 @@ final class TransitName {
 
   static boolean matchesName(String name) {
     return RestCatalog.CHANGE_TRANSIT_NAME.matcher(name).matches();
+  }
+
+  static boolean hasJobId(String name) {
+    return NAME_WITH_JOB_ID.matcher(name).matches();
   }
 
   /**

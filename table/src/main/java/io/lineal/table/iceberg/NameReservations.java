@@ -21,6 +21,11 @@ public final class NameReservations {
     return formatPrefix(tableName) + jobId.replace('-', '_') + "_0";
   }
 
+  /** Returns a name that is not listed either, but reserves nothing. */
+  public static String formatReleasedName(String reservationName) {
+    return reservationName.replaceFirst("reserved", "released");
+  }
+
   /** Returns the names of all jobs' reservations for the name of {@code table}. */
   public static List<String> listReservations(RestCatalog table) {
     String prefix = formatPrefix(table.getName());

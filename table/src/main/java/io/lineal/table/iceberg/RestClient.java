@@ -93,7 +93,7 @@ public final class RestClient {
       if (isDenial()) {
         return Meaning.DENIAL;
       }
-      if (findErrorField("message") == null || findErrorField("type") == null) {
+      if (!hasErrorBody()) {
         return Meaning.NO_EVIDENCE;
       }
       return switch (status) {
@@ -101,6 +101,11 @@ public final class RestClient {
         case 501 -> Meaning.REFUSAL;
         default -> status / 100 == 4 ? Meaning.REFUSAL : Meaning.NO_EVIDENCE;
       };
+    }
+
+    /** Returns whether the body has the form of a catalog's error, which a gateway's lacks. */
+    public boolean hasErrorBody() {
+      return findErrorField("message") != null && findErrorField("type") != null;
     }
 
     /** Returns whether the object is missing. NotFoundException reports a missing metadata file. */

@@ -29,6 +29,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ReusedNameTest extends GatewayFixture {
   private static final String TABLES =
       "CREATE TABLE t AS SELECT 1 a; CREATE TABLE t_new AS SELECT 2 a";
+  private static final String CATALOG_ERROR =
+      "{\"error\": {\"message\": \"injected\", \"type\": \"Error\"}}";
 
   private record RecordedRequest(RestCatalogServer.Request request, byte[] body) {}
 
@@ -152,6 +154,81 @@ class ReusedNameTest extends GatewayFixture {
     runJob("ALTER TABLE t RENAME TO t_old; ALTER TABLE t_new RENAME TO t");
 
     assertThat(readRows("SELECT * FROM t, t_old")).containsExactly("2|1");
+  }
+
+  /** Iceberg's JDBC catalog with schema V0 advertises views, and answers 406. */
+  @ParameterizedTest
+  @CsvSource({
+    "\\S+ \\S+/views, 406",
+    "\\S+ \\S+/views, 501",
+    "POST \\S+/views, 401",
+    "POST \\S+/views, 500"
+  })
+  void tablesNeedNoWorkingViews(String requestPattern, int status) {
+    runJob(TABLES);
+    gateway.setInterceptor(
+        (header, _, _) ->
+            header.matches("(?s)" + requestPattern + ".*")
+                ? FaultyProxy.createErrorReply(status, CATALOG_ERROR)
+                : null);
+
+    runJob("ALTER TABLE t RENAME TO t_old; ALTER TABLE t_new RENAME TO t; DROP TABLE t_old");
+
+    assertThat(readRows("TABLE t")).containsExactly("2");
+    runJob("DROP NAMESPACE $N CASCADE");
+  }
+
+  @Test
+  void singleFailureOfTheCatalogDoesNotOmitThePlaceholder() throws Exception {
+    runJob(TABLES);
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    gateway.setInterceptor(
+        (header, _, _) ->
+            header.matches("(?s)POST \\S+/views .*") && !hasFailed.getAndSet(true)
+                ? FaultyProxy.createErrorReply(500, CATALOG_ERROR)
+                : null);
+    runJob("DROP TABLE t");
+
+    assertThat(hasFailed).isTrue();
+    assertThat(deleteEmptiedNamespace()).isEqualTo(409);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "Another engine drops a REST namespace in which Lineal has [dropped or renamed](ddl.md#commits) a table or view",
+      effect =
+          "The catalog refuses, until the placeholders `_lineal_JOB_N` are dropped. Lineal's `DROP NAMESPACE` does that")
+  @ExpectedToFail(
+      value = "Only an object that outlasts the job can make the catalog refuse a later copy",
+      withExceptions = AssertionError.class)
+  void anotherEngineDropsAnEmptiedNamespace() throws Exception {
+    runJob(TABLES);
+    runJob("DROP TABLE t");
+
+    assertThat(deleteEmptiedNamespace()).isEqualTo(204);
+  }
+
+  @Test
+  void tokenThatDropsNothingReleasesItsReservation() {
+    runJob(TABLES);
+    server.setGate(request -> request.method().equals("DELETE") ? 403 : 0);
+    runJob("ALTER TABLE t RENAME TO t_old; ALTER TABLE t_new RENAME TO t");
+    runJob("ALTER TABLE t RENAME TO u");
+
+    runJob("CREATE TABLE t AS SELECT 3 a");
+
+    assertThat(readRows("SELECT * FROM t_old, u, t")).containsExactly("1|2|3");
+    assertThat(readRows("SHOW TABLES")).hasSize(3);
+  }
+
+  @Test
+  void viewWithASimilarNameIsNoPlaceholder() {
+    runJob("CREATE VIEW _lineal_audit_2027 AS SELECT 1 a");
+
+    assertThat(readRows("SHOW VIEWS")).containsExactly("$N|_lineal_audit_2027|false");
+    assertFailure("DROP NAMESPACE $N", ErrorCode.SQL_INVALID, "is not empty");
   }
 
   @Test
@@ -291,6 +368,13 @@ class ReusedNameTest extends GatewayFixture {
 
     assertThat(readRows("TABLE t UNION ALL TABLE u UNION ALL TABLE old"))
         .containsExactlyInAnyOrder("1", "1", "2", "3", "3");
+  }
+
+  /** Drops t_new and then the namespace, as another engine would. Returns the last status. */
+  private int deleteEmptiedNamespace() throws Exception {
+    String path = "/v1/namespaces/" + namespace;
+    sendCopies(List.of(parseRequest("DELETE " + path + "/tables/t_new ", new byte[0])));
+    return server.forwardRequest(new RestCatalogServer.Request("DELETE", path, ""), new byte[0]);
   }
 
   private void renameTable(String source, String destination) {
