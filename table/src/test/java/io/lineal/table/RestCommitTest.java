@@ -30,6 +30,8 @@ import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.CommitRejectedException;
 import io.lineal.transaction.StepResult;
 import io.lineal.transaction.Transaction;
+import io.lineal.transaction.TransactionOwner.History;
+import io.lineal.transaction.TransactionRecord;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -812,6 +814,26 @@ class RestCommitTest extends TransactionContract {
 
     assertThat(warehouse.readIds()).containsExactly(1L);
     assertThat(proxy.countPendingFaults()).isZero();
+  }
+
+  /** {@link #hideTable} leaves the namespace, so the contract does not cover this rename. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nextLeaderAbortsOnlyAnUnappliedCommitInARenamedTable(boolean isApplied) throws Exception {
+    TransactionRecord record = stageAppend();
+    PendingCommit pending = new PendingCommit(warehouse.store, record);
+    if (isApplied) {
+      assertThat(pending.trySend()).isTrue();
+    }
+    renameTable("t", "old");
+    hasTimedOut = true;
+
+    assertThat(createOwner(record, History.INHERITED).commitTransaction("", () -> record))
+        .isInstanceOf(isApplied ? StepResult.Unknown.class : StepResult.Aborted.class);
+
+    renameTable("old", "t");
+    assertThat(pending.trySend()).isEqualTo(isApplied);
+    assertThat(warehouse.readIds()).isEqualTo(isApplied ? List.of(1L, 2L) : List.of(1L));
   }
 
   private PendingCommit prepareAppend(String jobId, long id) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a job's leader concludes from a transaction, in every kind of catalog. */
 abstract class TransactionContract extends RestoredStateContract {
-  private boolean hasTimedOut;
+  boolean hasTimedOut;
 
   /** Makes table t disappear without its files. */
   abstract void hideTable() throws Exception;
@@ -118,14 +118,14 @@ abstract class TransactionContract extends RestoredStateContract {
     assertThat(change.resolve().commits()).containsExactly(change.getCommit());
   }
 
-  private TransactionRecord stageAppend() {
+  TransactionRecord stageAppend() {
     warehouse.commitRow(CREATE, "a", 1);
     TableTarget target = warehouse.planWrite(APPEND);
     return warehouse.createRecord(
         "b", List.of(), warehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)));
   }
 
-  private TransactionOwner createOwner(TransactionRecord record, History history) {
+  TransactionOwner createOwner(TransactionRecord record, History history) {
     return new TransactionOwner(
         TestWarehouse.createContext(warehouse.store), record.getUri(), history, _ -> hasTimedOut);
   }

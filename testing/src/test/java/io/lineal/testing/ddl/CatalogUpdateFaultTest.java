@@ -16,10 +16,12 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new leader repeats a catalog update from its start, as a leader does after an outage. */
@@ -29,10 +31,13 @@ class CatalogUpdateFaultTest extends CatalogFixture {
     return true;
   }
 
+  static IntStream listFailingChanges() {
+    return IntStream.rangeClosed(1, 26);
+  }
+
   /** The last change drops the namespace; see {@link DelayedCatalogRequestTest} for its failure. */
   @ParameterizedTest
-  @ValueSource(
-      ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22})
+  @MethodSource("listFailingChanges")
   void updateThatIsRepeatedAfterAnyChangeAppliesOnce(int failingChange) {
     runJob(
         "CREATE TABLE a AS SELECT 1 x; CREATE TABLE b AS SELECT 2 x; CREATE TABLE c AS SELECT 3 x; CREATE VIEW old AS SELECT 1; CREATE NAMESPACE $N.sub");
@@ -43,7 +48,11 @@ class CatalogUpdateFaultTest extends CatalogFixture {
           boolean isChange =
               request.method().equals("DELETE")
                   || (request.method().equals("POST")
-                      && request.path().matches(".*/(rename|views)"));
+                      && request.path().matches(".*/(rename|views)"))
+                  // A placeholder or a reservation.
+                  || (request.method().equals("POST")
+                      && request.path().endsWith("/tables")
+                      && changeCount.get() >= 0);
           return isChange && changeCount.incrementAndGet() == failingChange ? 503 : 0;
         });
 
@@ -53,10 +62,16 @@ class CatalogUpdateFaultTest extends CatalogFixture {
         CREATE TABLE d AS SELECT 4 x; DROP TABLE c; ALTER TABLE d RENAME TO c;
         DROP VIEW old; CREATE VIEW v AS SELECT a.x a, b.x b, c.x c FROM a, b, c; DROP NAMESPACE $N.sub""");
 
-    // A table whose move from its own name was not answered passes a second transit name.
-    // After the failed deletion of a reservation, the placeholder is requested again.
-    assertThat(changeCount)
-        .hasValue(List.of(3, 6, 9, 10, 13, 14, 17, 20).contains(failingChange) ? 25 : 24);
+    // The update has 27 requests. A repetition may request a reservation or a placeholder again,
+    // and a table whose move from its own name was not answered passes a second transit name.
+    int expectedCount =
+        switch (failingChange) {
+          case 5, 9, 18 -> 31;
+          case 12, 13, 21 -> 30;
+          case 6, 7, 10, 11, 16, 19, 20, 24, 25 -> 29;
+          default -> 28;
+        };
+    assertThat(changeCount).hasValue(expectedCount);
     assertThat(readRows("TABLE v")).containsExactly("2|1|4");
     assertThat(readRows("SHOW TABLES")).containsExactly("$N|a|false", "$N|b|false", "$N|c|false");
   }
