@@ -273,7 +273,10 @@ public final class CatalogUpdater {
     ViewMetadata current = client.loadView(identifier);
     CatalogChange.ViewVersion base = drop.base();
     if (base == null) {
-      dropOwnView(identifier, current, context);
+      // An interrupted attempt may have left the view under its transit name.
+      TableIdentifier transit =
+          TableIdentifier.of(identifier.namespace(), TransitName.formatName(context));
+      dropOwnView(identifier, current != null ? current : client.loadView(transit), context);
       return;
     }
     if (current != null

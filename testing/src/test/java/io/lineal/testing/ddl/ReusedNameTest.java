@@ -224,6 +224,22 @@ class ReusedNameTest extends GatewayFixture {
   }
 
   @Test
+  void repeatedSwapOfViewsDeletesItsCopy() throws Exception {
+    runJob("CREATE VIEW v AS SELECT 1 a; CREATE VIEW w AS SELECT 2 a");
+    List<RestCatalogServer.Request> deletions = new CopyOnWriteArrayList<>();
+    server.setGate(
+        request ->
+            request.method().equals("DELETE") && deletions.add(request) && deletions.size() == 1
+                ? 503
+                : 0);
+
+    runJob("ALTER VIEW v RENAME TO t; ALTER VIEW w RENAME TO v; ALTER VIEW t RENAME TO w");
+
+    assertThat(readRows("SELECT * FROM v, w")).containsExactly("2|1");
+    assertThat(server.forwardRequest(deletions.getFirst(), new byte[0])).isEqualTo(404);
+  }
+
+  @Test
   void viewWithASimilarNameIsNoPlaceholder() {
     runJob("CREATE VIEW _lineal_audit_2027 AS SELECT 1 a");
 
