@@ -206,7 +206,13 @@ final class CsvTokenizer {
 
   String decodeText(byte[] bytes, int field) {
     byte[] value = decodeField(bytes, field);
-    return Heap.allocateObject(4L * value.length, () -> new String(value, StandardCharsets.UTF_8));
+    // The JDK copies ASCII once, and decodes other text through buffers of UTF-16.
+    long byteCount = 4L * value.length;
+    if (byteCount >= Heap.LARGE_BYTES
+        && IntStream.range(0, value.length).allMatch(i -> value[i] >= 0)) {
+      byteCount = value.length;
+    }
+    return Heap.allocateObject(byteCount, () -> new String(value, StandardCharsets.UTF_8));
   }
 
   /** Returns the results of {@code decoder} for the field indexes 0 to {@code count} - 1. */

@@ -62,6 +62,14 @@ class LargeInputHeapTest {
     assertResult("SELECT count(*) FROM %s.`%s%s`".formatted(format, directory, options), 16);
   }
 
+  @Test
+  void readsALongAsciiLineInOneSlot() throws IOException {
+    Files.writeString(directory.resolve("0.csv"), "1," + "x".repeat(25 << 20));
+    assertThat(sumFieldLengths(1).getCheckedOutput().lines())
+        .last()
+        .isEqualTo(Long.toString(25 << 20));
+  }
+
   @KnownIssue(
       category = KnownIssue.Category.FAILURE,
       trigger =
@@ -74,10 +82,8 @@ class LargeInputHeapTest {
   void slotsWaitForEachOthersLongLines() throws IOException {
     Files.writeString(directory.resolve("0.csv"), "1," + "x".repeat(20 << 20));
     linkFirstFile("csv", 32);
-    String query = "SELECT sum(length(_c1)) FROM csv.`%s?header=false`".formatted(directory);
 
-    LinealCommand.Result result =
-        COMMAND.runCommand("query", query, "--worker-cores=8", "--format=csv");
+    LinealCommand.Result result = sumFieldLengths(8);
 
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
     assertThat(result.getCheckedOutput().lines()).last().isEqualTo(Long.toString(32L * (20 << 20)));
@@ -131,6 +137,11 @@ class LargeInputHeapTest {
             "SELECT xxhash64(id + %d) AS k, count(*) AS n FROM range(0, 40000, 1, 4) GROUP BY 1"
                 ::formatted);
     assertResult("SELECT sum(n) FROM (%s)".formatted(union), 150 * 40_000);
+  }
+
+  private LinealCommand.Result sumFieldLengths(int coreCount) {
+    String query = "SELECT sum(length(_c1)) FROM csv.`%s?header=false`".formatted(directory);
+    return COMMAND.runCommand("query", query, "--worker-cores=" + coreCount, "--format=csv");
   }
 
   private static String joinItems(int count, String separator, IntFunction<String> items) {
