@@ -265,7 +265,7 @@ class CatalogViewTest extends CatalogFixture {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "Columns are reordered below the `SELECT * ... UNION` of a view that Spark or release 0.4.0 has stored, and [no table's history](docs/reference/ddl.md#views) shows it, as after `DROP TABLE`",
+          "Columns are reordered below the `SELECT * ... UNION` of a view that Spark or release 0.4.0 has stored, and [no table's history](ddl.md#views) shows it, as after `DROP TABLE`",
       effect = "The rows of one operand have their values in other columns, as in Spark")
   @ExpectedToFail(
       value = "Nothing has stored the earlier order of the input's columns",
