@@ -30,3 +30,5 @@ The rule for one-way cuts and the backoff of workers without the store came late
 
 **The margin is small.** Over the fastest job without a fault, the two worst runs take 1.7 times as long. A loss costs 1.7 s until the takeover, 3.1 s in which the new leader waits for the lost workers to register,
 and then their scans again if the deduplication's output had no copy yet. A shorter wait was not tried.
+
+On one machine, three alternating runs of the main job (26 million clicks, seed 5311) show no cost of these changes and those for wrong estimates: at `9205d51a` 8.9 s with new workers and 6.2 s on a running cluster, against 9.6 and 6.9 s for 0.4.0. The ranges overlap.

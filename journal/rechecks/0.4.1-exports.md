@@ -24,7 +24,7 @@ A model tester ran real processes, on four cores of a machine whose load average
 | `--store minio --maintenance`, with `APPEND` and `SORTED_QUERY` of 5,000 clicks, after the harness's fix | 20 jobs, 82 faults, 24 maintenance jobs | 0 violations |
 | `--store minio --maintenance --workers 3`, before it | 54 jobs, 344 faults, 1,880 reads | **Failed**: four jobs exceeded their 10 minutes, and the run was stopped before its last scan. No read was wrong |
 
-In the failed run the cluster had no leader for up to two minutes after a kill, and jobs advanced between the faults. Slow starts on the saturated cores are the likely cause. It was not repeated on an idle machine.
+In the failed run the cluster had no leader for up to two minutes after a kill, and jobs advanced between the faults. Slow starts on the saturated cores are the likely cause. On a nearly idle machine, the same options at `3bd0c0f0` gave 56 jobs, 20 faults, 101 maintenance jobs and no violation.
 
 ## Changed tests
 

@@ -36,3 +36,8 @@ These verdicts come from reading the changes.
 ## Not tried
 
 A real heap exhaustion in a commit, more than eight workers, and a saturated store during a partition. The owners of a resumed lookup, replacement workers and divided queued batches ran only as part of the failovers above, without a check of their own.
+
+## A lead from an earlier script
+
+`recovery-5` failed once, at a load of about 100 on 32 cores, and passed three runs after it. Both workers ran one batch for 90 s while the short job finished no task. Probably the other job's only task, which takes hours, was duplicated onto the
+replacement because the load delayed it. No batch is preempted, so a duplicate would hold that slot until the task ends. The log does not have that job's timeline, and nothing was changed.
