@@ -168,6 +168,18 @@ class AvroReaderTest {
   }
 
   @Test
+  void unfinishedDeflateStreamIsReadOnlyIfItHasAllRecords() throws IOException {
+    // Each block has 2 records in a stored deflate block of 2 bytes, which is not marked as final.
+    Path complete = writeIds("a.avro", "deflate", 0);
+    appendBlock(complete, 4, 14, 0, 2, 0, 0xFD, 0xFF, 14, 16);
+    assertThat(readRows(planScan(complete), 1, 2)).hasToString("[[7], [8]]");
+
+    Path truncated = writeIds("b.avro", "deflate", 0);
+    appendBlock(truncated, 4, 12, 0, 2, 0, 0xFD, 0xFF, 14);
+    assertFailure(() -> planScan(truncated), ErrorCode.CORRUPT_INPUT, "b.avro");
+  }
+
+  @Test
   void damagedLengthIsAnError() throws IOException {
     Path block = writeIds("a.avro", "null", 0);
     appendBlock(block, 2, 0xEE, 0xFF, 0xFF, 0xFF, 0x0F, 14);

@@ -6,6 +6,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.format.scan.SampleMemory;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -42,7 +43,7 @@ final class AvroBlocks {
           AvroSnappyCodec.decompressBlock(ByteBuffer.wrap(stored, 0, length), this::allocateBuffer);
       case DataFileConstants.DEFLATE_CODEC -> {
         try (Inflater inflater = new Inflater(/* nowrap= */ true)) {
-          yield readContent(new InflaterInputStream(compressed, inflater, 16 << 10));
+          yield readContent(new DeflateBlockStream(compressed, inflater));
         }
       }
       case DataFileConstants.ZSTANDARD_CODEC ->
@@ -75,5 +76,24 @@ final class AvroBlocks {
   private byte[] allocateBuffer(int length) {
     SampleMemory.reserveForGrowth(length);
     return Heap.allocateObject("A block of " + uri, length, () -> new byte[length]);
+  }
+
+  /**
+   * Accepts a stream that was flushed but not finished, as Avro's library does. One that lacks data
+   * is still an error, because it has fewer records than its block states.
+   */
+  private static final class DeflateBlockStream extends InflaterInputStream {
+    DeflateBlockStream(InputStream compressed, Inflater inflater) {
+      super(compressed, inflater, 16 << 10);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      try {
+        return super.read(target, offset, length);
+      } catch (EOFException e) {
+        return -1;
+      }
+    }
   }
 }
