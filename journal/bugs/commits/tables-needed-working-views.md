@@ -8,5 +8,5 @@ Found by a model tester, in changes after release 0.4.0.
 | If the catalog always answered the creation of a view with 401 or 500, `DROP TABLE` ended with `OUTCOME_UNKNOWN`, and a swap stopped with its name free | The placeholder's request was repeated until the timeout | After three such replies with the catalog's error body, the change continues without a placeholder |
 
 - **Cost.** Such a change has no fence against second copies, as in a catalog without views.
-- **Not changed.** A reply without an error body may be a gateway's passing fault. So a gateway that always refuses an advertised endpoint with a plain 404 or 405 still fails the job, and so does a lasting 401 for the listing or the creation of tables. Release 0.4.0 did not send these requests or took them for absence.
+- **Not changed.** A reply without an error body may be a gateway's passing fault. So a gateway that always refuses an advertised endpoint with a plain 404 or 405 still fails the job, and so does a lasting 401 for the listing or the creation of tables. Release 0.4.0 did not send these requests or took them for absence. `RefusedEndpointTest` reproduces this known issue.
 - **Tests.** `ReusedNameTest.tablesNeedNoWorkingViews` and `singleFailureOfTheCatalogDoesNotOmitThePlaceholder`.

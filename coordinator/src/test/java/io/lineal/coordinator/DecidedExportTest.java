@@ -7,9 +7,14 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.testsupport.KnownIssue;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -147,14 +152,59 @@ class DecidedExportTest {
       fixture.runRequest(store, fixture.createRequest(sql, null));
       assertThat(store.hasCrashed()).isTrue();
     }
-    long killMillis = System.currentTimeMillis();
-    Store writer = cluster.createStore().asStore();
-    // A file system's clock can lag by some milliseconds.
-    TestCluster.waitUntil("a later modification time", () -> writeFile(writer) > killMillis);
+    writeLaterFile();
 
     assertThat(fixture.readRows()).isEqualTo("a2 b3");
 
     assertThat(readExport()).containsExactly("9");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "A file with an old modification time is moved into the directory of a failed job's [export](exports.md#publication), which is published later",
+      effect = "The publication deletes that file")
+  @ExpectedToFail(
+      value = "Only its modification time shows that a file follows the decision",
+      withExceptions = AssertionError.class)
+  void latePublicationKeepsAMovedFileWithAnOldModificationTime(@TempDir Path sourceDirectory)
+      throws IOException {
+    Path source = Files.writeString(sourceDirectory.resolve("other.csv"), "9");
+    Files.setLastModifiedTime(source, FileTime.from(Instant.parse("2020-01-01T00:00:00Z")));
+    store.denyWritesTo(ATTEMPT_URI_PART);
+    assertThat(fixture.runRequest(store, fixture.createRequest(sql, null)))
+        .isEqualTo("ACCESS_DENIED");
+    Path directory = Files.createDirectories(Uris.convertToPath(cluster.getUri("archive")));
+    Files.move(source, directory.resolve("other.csv"));
+
+    assertThat(fixture.readRows()).isEqualTo("a2 b3");
+
+    assertThat(readExport()).contains("9");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "A cluster's leader dies between the commit and the [publication](exports.md#publication) of an export, and a file is written to its directory before the next leader starts",
+      effect = "The next leader's publication deletes that file, however long the outage was")
+  @ExpectedToFail(
+      value = "Only the publication for an ended job or an abandoned run checks for later files",
+      withExceptions = AssertionError.class)
+  void nextLeaderKeepsFilesThatFollowTheDecision() throws InterruptedException {
+    Coordinator leader = cluster.startLeader(store);
+    cluster.startWorker(cluster.createStore(), leader);
+    store.crashAfterWriteTo(ATTEMPT_URI_PART);
+    String jobId = leader.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
+    TestCluster.waitUntil("the leader crashes", store::hasCrashed);
+    leader.close();
+    writeLaterFile();
+
+    Coordinator successor = cluster.startLeader(cluster.createStore());
+    successor.getJobService().waitForJob(jobId, TestCluster.TIMEOUT);
+
+    assertThat(readExport()).contains("9");
   }
 
   @Test
@@ -189,6 +239,13 @@ class DecidedExportTest {
     JobStatus status = service.waitForJob(jobId, TestCluster.TIMEOUT);
     assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
     assertRowIsMoved();
+  }
+
+  private void writeLaterFile() throws InterruptedException {
+    long startMillis = System.currentTimeMillis();
+    Store writer = cluster.createStore().asStore();
+    // A file system's clock can lag by some milliseconds.
+    TestCluster.waitUntil("a later modification time", () -> writeFile(writer) > startMillis);
   }
 
   /** Writes the row 9 to the export's directory, and returns the file's modification time. */
