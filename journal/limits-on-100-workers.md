@@ -32,3 +32,9 @@ The rule for one-way cuts and the backoff of workers without the store came late
 and then their scans again if the deduplication's output had no copy yet. A shorter wait was not tried.
 
 On one machine, three alternating runs of the main job (26 million clicks, seed 5311) show no cost of these changes and those for wrong estimates: at `9205d51a` 8.9 s with new workers and 6.2 s on a running cluster, against 9.6 and 6.9 s for 0.4.0. The ranges overlap.
+At `051f6612`, with the changes to footers and fetch buffers (seed 5313), the medians were 8.1 and 6.3 s against 8.3 and 6.1 s.
+
+## Simulated schedules
+
+1,000,000 schedules passed on one build, `14fcff41`: 250,000 with partitions from seed 4,930,000,000, 400,000 with pools from 2,930,000,000, 200,000 from 930,000,000 and 150,000 from 32,000,000.
+An earlier run of the first two ranges had found [one starvation](bugs/recovery/joining-worker-prolongs-a-wait.md).

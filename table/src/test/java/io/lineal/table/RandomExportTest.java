@@ -95,8 +95,11 @@ class RandomExportTest {
       for (Future<?> publisher : publishers) {
         publisher.get();
       }
-      new ExportPublisher(store, target).publishExport();
-      delayedWrites.forEach(Runnable::run);
+      // A publisher's version hint is written in the background, and can still delay a write.
+      synchronized (this) {
+        new ExportPublisher(store, target).publishExport();
+        delayedWrites.forEach(Runnable::run);
+      }
 
       assertThat(violations).as("seed %d", seed).isEmpty();
       assertThat(readIds()).as("seed %d", seed).containsExactlyInAnyOrder(30L, 31L, 32L);
