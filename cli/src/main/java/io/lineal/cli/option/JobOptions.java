@@ -70,7 +70,8 @@ public final class JobOptions {
   @Option(
       names = "--submission-key",
       paramLabel = "KEY",
-      description = "A repeated submit with this key attaches to the same job.")
+      description =
+          "A repeated submit with this key attaches to the same job, unless that ended without success and published nothing.")
   @Nullable String submissionKey;
 
   /**

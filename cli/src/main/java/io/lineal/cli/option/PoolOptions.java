@@ -22,7 +22,7 @@ public final class PoolOptions {
   @Option(
       names = OPTION,
       paramLabel = "NAME=PROPERTIES",
-      description = "A pool of jobs, as in nightly=weight:3,min-share:80%%,timeout:2h.")
+      description = "A pool of jobs, as in nightly=weight:3,timeout:2h; also min-share.")
   List<String> definitions = new ArrayList<>();
 
   public List<Pool> parsePools() {
