@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.lineal</groupId>
   <artifactId>lineal</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1</version>
   <packaging>pom</packaging>
   <name>Lineal</name>
   <description>A distributed SQL batch engine for preemptible machines</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.lineal</groupId>
     <artifactId>lineal</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>lineal-shuffle</artifactId>
   <description>Segment format, writer, server, reader</description>
