@@ -44,6 +44,10 @@ final class StoredFormatSample {
       createRequest("CREATE VIEW v (largest_id COMMENT 'c') AS SELECT MAX(id) FROM t")
           .withSubmissionKey("view");
 
+  /** In the samples since release 0.4.1. */
+  static final JobRequest NAMESPACE_JOB =
+      createRequest("CREATE NAMESPACE shop COMMENT 'A sample'").withSubmissionKey("namespace");
+
   /** The sample ends after this job has logged its intent, and before it has published it. */
   static final JobRequest COMMITTING_JOB =
       createRequest(
@@ -109,13 +113,13 @@ final class StoredFormatSample {
     try (Coordinator leader = startLeader(store);
         Worker _ = startWorker(store, leader, scratchDirectory)) {
       JobService service = leader.getJobService();
-      for (JobRequest request : List.of(ENDED_JOB, VIEW_JOB)) {
+      for (JobRequest request : List.of(ENDED_JOB, VIEW_JOB, NAMESPACE_JOB)) {
         assertThat(service.waitForJob(service.submitJob(request).jobId(), TIMEOUT).state())
             .isEqualTo(JobState.SUCCEEDED);
       }
       TestCluster.waitUntil(
           "history is written",
-          () -> store.listObjects(ROOT_URI + "/state/history-v1").size() == 2);
+          () -> store.listObjects(ROOT_URI + "/state/history-v1").size() == 3);
     }
   }
 

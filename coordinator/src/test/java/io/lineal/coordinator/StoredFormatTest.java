@@ -5,6 +5,7 @@ import static io.lineal.coordinator.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
@@ -43,13 +44,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredFormatTest {
   private static final Path MODULE = Path.of(System.getProperty("lineal.home"), "coordinator");
 
+  /** The sample of an earlier release has a prefix of these jobs. */
+  private static final List<JobRequest> JOBS =
+      List.of(
+          StoredFormatSample.PENDING_JOB,
+          StoredFormatSample.COMMITTING_JOB,
+          StoredFormatSample.ENDED_JOB,
+          StoredFormatSample.VIEW_JOB,
+          StoredFormatSample.NAMESPACE_JOB);
+
   @TempDir Path scratchDirectory;
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, false", "0.2.0, false", "ac5a70b3, false", "0.3.0, false", "0.4.0, true"})
-  void resumesFromTheObjectsOfARelease(String version, boolean hasView) throws Exception {
+  @CsvSource({"0.1.0, 3", "0.2.0, 3", "ac5a70b3, 3", "0.3.0, 3", "0.4.0, 4"})
+  void resumesFromTheObjectsOfARelease(String version, int jobCount) throws Exception {
     assertResumes(
-        loadSample(MODULE.resolve("src/test/resources/stored-formats").resolve(version)), hasView);
+        loadSample(MODULE.resolve("src/test/resources/stored-formats").resolve(version)), jobCount);
   }
 
   @Test
@@ -57,7 +67,7 @@ class StoredFormatTest {
     Path directory = MODULE.resolve("target/stored-formats");
     saveSample(StoredFormatSample.createSample(scratchDirectory), directory);
 
-    assertResumes(loadSample(directory), true);
+    assertResumes(loadSample(directory), JOBS.size());
   }
 
   @Test
@@ -149,7 +159,8 @@ class StoredFormatTest {
     }
   }
 
-  private void assertResumes(Store store, boolean hasView) throws InterruptedException {
+  private void assertResumes(Store store, int jobCount) throws InterruptedException {
+    List<JobRequest> jobs = JOBS.subList(0, jobCount);
     String checkpointUri = ROOT_URI + "/state/checkpoints";
     assertThat(store.listObjects(checkpointUri)).isNotEmpty();
     try (Coordinator leader = StoredFormatSample.startLeader(store);
@@ -157,14 +168,7 @@ class StoredFormatTest {
       JobService service = leader.getJobService();
       List<String> jobIds = service.listJobs(10, null).stream().map(JobSummary::jobId).toList();
 
-      assertThat(
-              Stream.of(
-                      StoredFormatSample.PENDING_JOB,
-                      StoredFormatSample.COMMITTING_JOB,
-                      StoredFormatSample.ENDED_JOB,
-                      StoredFormatSample.VIEW_JOB)
-                  .limit(hasView ? 4 : 3)
-                  .map(request -> service.submitJob(request).jobId()))
+      assertThat(jobs.stream().map(request -> service.submitJob(request).jobId()))
           .containsExactlyInAnyOrderElementsOf(jobIds);
       assertThat(jobIds)
           .allSatisfy(
@@ -179,9 +183,13 @@ class StoredFormatTest {
                   service,
                   "SELECT COUNT(*), SUM(id), SUM(amount), MAX(day), MAX(tags[0]), SUM(detail.a) FROM t"))
           .hasToString("[[6, 31, 1.50, 2027-01-02, 3, 6]]");
-      if (hasView) {
+      if (jobs.contains(StoredFormatSample.VIEW_JOB)) {
         assertThat(TestCluster.queryRows(service, "SELECT largest_id FROM v"))
             .hasToString("[[13]]");
+      }
+      if (jobs.contains(StoredFormatSample.NAMESPACE_JOB)) {
+        assertThat(TestCluster.queryRows(service, "DESCRIBE NAMESPACE shop"))
+            .contains(List.of("Comment", "A sample"));
       }
       TestCluster.waitUntil(
           "the sample's checkpoints are deleted", () -> store.listObjects(checkpointUri).isEmpty());
