@@ -68,9 +68,19 @@ def get_status():
     return json.loads(run_lineal("cluster", "status", "--format=json", f"--directory={CLUSTER_DIRECTORY}"))
 
 
-def count_stored_bytes(worker):
-    """The worker must be paused."""
-    return sum(path.stat().st_size for path in pathlib.Path(worker["data_directory"]).rglob("*") if path.is_file())
+def sum_segment_bytes(worker, job_id, stage_id):
+    """The end of a complete segment has its name."""
+    byte_count = 0
+    for path in pathlib.Path(worker["data_directory"]).rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            content = path.read_bytes()
+            if f"{job_id}-stage-{stage_id}-".encode() in content[-(16 << 10):]:
+                byte_count += len(content)
+    return byte_count
+
+
+def find_leader_pid():
+    return next((entry["pid"] for entry in get_status()["coordinators"] if entry["role"] == "leader"), None)
 
 
 class SessionTest(unittest.TestCase):
@@ -280,42 +290,55 @@ class CacheTest(SessionTest):
 class FaultTest(SessionTest):
     """Needs two coordinators and two workers."""
 
-    def request_json(self, status, path):
+    def request_json(self, path):
         token = os.environ["SPARK_REMOTE"].split("token=")[1]
-        for url in status["url"].split(","):
+        for url in self.urls:
             request = urllib.request.Request(url + path, headers={"Authorization": "Bearer " + token})
             with contextlib.suppress(OSError):
                 return json.load(urllib.request.urlopen(request))
         return None
 
-    def find_running_job(self, status, is_cache_job):
-        for job in self.request_json(status, "/api/v1/jobs?limit=1") or []:
-            if job["state"] == "RUNNING" and (job["metadata"]["name"] == "cache") == is_cache_job:
-                return job
-        return None
+    def count_active_workers(self):
+        return sum(worker["state"] == "ACTIVE" for worker in (self.request_json("/api/v1/cluster") or {}).get("workers", []))
 
-    def run_with_fault(self, action, is_cache_job, inject_fault):
-        """Pauses the workers after a task, so that the job cannot end before the fault. Returns whether it lost needed output."""
-        status = wait_until(lambda: (status := get_status()) and len(status["workers"]) == 2 and status)
-        worker_pids = [worker["pid"] for worker in status["workers"]]
+    def add_barrier(self, frame, name):
+        """Returns the same rows, whose last stage finishes no task until write_with_fault releases `name`."""
+        blocked_path, release_path = self.directory / f"blocked-{name}", self.directory / f"release-{name}"
+
+        @F.pandas_udf("double")
+        def wait_for_release(draws):
+            blocked_path.touch()
+            while not release_path.exists():
+                time.sleep(0.01)
+            return draws
+
+        return frame.withColumn("draw", wait_for_release("draw"))
+
+    def write_with_fault(self, frame, name, is_cache_job, inject_fault):
+        """At the barrier `name`, calls inject_fault with the pid of the worker that holds most of the blocked stage's input."""
+        wait_until(lambda: self.count_active_workers() == 2)
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
-            result = pool.submit(action)
-            wait_until(lambda: (self.find_running_job(status, is_cache_job) or {}).get("completed_task_count") or result.done())
-            for pid in worker_pids:
-                os.kill(pid, signal.SIGSTOP)
+            result = pool.submit(frame.writeTo(name).create)
             try:
-                job = self.find_running_job(status, is_cache_job)
-                self.assertIsNotNone(job, "the job ended before the fault")
-                inject_fault(status)
+                wait_until(lambda: (self.directory / f"blocked-{name}").exists() or result.done())
+                job_id = wait_until(lambda: self.request_json("/api/v1/jobs?limit=1"))[0]["job_id"]
+                job = wait_until(lambda: self.request_json("/api/v1/jobs/" + job_id))
+                self.assertEqual((job["state"], job["metadata"]["name"] == "cache"), ("RUNNING", is_cache_job), job)
+                inputs = [stage for stage in job["stages"] if stage["id"] in job["stages"][-1]["input_stage_ids"]]
+                self.assertTrue(all(stage["end_seconds"] is not None for stage in inputs), "the barrier is not in the last stage")
+                input_id = max(inputs, key=lambda stage: stage["task_count"])["id"]
+                byte_count, pid = max((sum_segment_bytes(worker, job_id, input_id), worker["pid"]) for worker in get_status()["workers"])
+                self.assertGreater(byte_count, 0)
+                inject_fault(pid)
             finally:
-                for pid in worker_pids:
-                    with contextlib.suppress(ProcessLookupError):
-                        os.kill(pid, signal.SIGCONT)
+                (self.directory / f"release-{name}").touch()
             result.result()
-        report = wait_until(lambda: self.request_json(status, "/api/v1/jobs/" + job["job_id"]))
-        return bool(report["rollback_count"] or any(stage["recomputed_task_count"] or stage["checkpoint_read_count"] for stage in report["stages"]))
+        report = wait_until(lambda: self.request_json("/api/v1/jobs/" + job_id))
+        recovery_count = report["rollback_count"] + sum(stage["recomputed_task_count"] + stage["checkpoint_read_count"] for stage in report["stages"])
+        self.assertGreater(recovery_count, 0, f"the kill during the write of {name} lost no needed output: {report}")
 
     def test_the_attribution_job_feeds_two_tables(self):
+        self.urls = get_status()["url"].split(",")
         logs = self.directory / "logs"
         run_lineal("generate", "--clicks=300000", "--data=realistic", "--worker-cores=2", f"--output={logs}")
         names = ["clicks", "orders", "hot_visitors", "salts"]
@@ -323,52 +346,40 @@ class FaultTest(SessionTest):
         for name, table in zip(names, tables):
             table.createTempView(name)
         self.spark.conf.set("spark.lineal.scan.tasks", 64)
-        # A kill can miss the accepted segments. Every round checks its rows.
-        harmless_faults = {"first", "second", "third"}
-        for round_index in range(3):
-            harmless_faults -= self.run_round(tables, f"_{round_index}")
-            if not harmless_faults:
-                break
-        self.assertEqual(harmless_faults, set(), "the kills during these writes never lost needed output")
-
-    def run_round(self, tables, suffix):
-        """Returns the names of the writes whose job lost needed output."""
+        # Otherwise the surviving worker can have a copy of all that the last stage needs.
+        self.spark.conf.set("spark.lineal.shuffle.prefetch", "never")
+        self.spark.conf.set("spark.lineal.checkpoint.target", "store")
         result = attribution.attribute_clicks(*tables, F.expr("rand()"))
-        result = add_draw(result).cache()
+        result = self.add_barrier(add_draw(result), "first").cache()
 
-        def kill_worker(status):
-            os.kill(max(status["workers"], key=count_stored_bytes)["pid"], signal.SIGKILL)
+        def kill_worker_and_leader(worker_pid):
+            leader_pid = wait_until(find_leader_pid)
+            for pid in [worker_pid, leader_pid]:
+                os.kill(pid, signal.SIGKILL)
 
-        def kill_worker_and_leader(status):
-            kill_worker(status)
-            os.kill(next(entry["pid"] for entry in status["coordinators"] if entry["role"] == "leader"), signal.SIGKILL)
-
-        losses = {
-            "first": self.run_with_fault(result.writeTo("first" + suffix).create, True, kill_worker_and_leader),
-            "second": self.run_with_fault(result.repartition(64).writeTo("second" + suffix).create, False, kill_worker_and_leader),
-        }
+        self.write_with_fault(result, "first", True, kill_worker_and_leader)
+        self.write_with_fault(self.add_barrier(result.repartition(64), "second"), "second", False, kill_worker_and_leader)
         self.assertEqual(len(self.list_tables()), 1)
 
-        def unpersist_rows(status):
+        def unpersist_rows(worker_pid):
             result.unpersist()
             self.assertEqual(len(self.list_tables()), 1)
             # The recomputed tasks read the files again.
-            kill_worker(status)
+            os.kill(worker_pid, signal.SIGKILL)
 
         # A checkpoint would replace the recomputation.
         self.spark.conf.set("spark.lineal.checkpoint", "never")
-        losses["third"] = self.run_with_fault(result.repartition(64).writeTo("third" + suffix).create, False, unpersist_rows)
+        self.write_with_fault(self.add_barrier(result.repartition(64), "third"), "third", False, unpersist_rows)
         self.spark.conf.unset("spark.lineal.checkpoint")
         wait_until(lambda: not self.list_tables())
 
-        first = self.spark.table("first" + suffix)
+        first = self.spark.table("first")
         first.createOrReplaceTempView("attributed_clicks")
         self.assertEqual(read_rows(self.spark.sql((EXAMPLES / "attribution_check.sql").read_text())), [(0, 1)])
         self.assertGreater(first.select("draw").distinct().count(), 200000)
         summary = [F.count("*"), F.bit_xor(F.xxhash64(*first.columns))]
         for name in ["second", "third"]:
-            self.assertEqual(self.spark.table(name + suffix).select(summary).first(), first.select(summary).first())
-        return {name for name, has_lost_output in losses.items() if has_lost_output}
+            self.assertEqual(self.spark.table(name).select(summary).first(), first.select(summary).first())
 
 
 # The finalizers of PySpark can deadlock with several sessions.

@@ -64,7 +64,7 @@ class DataFrameTest {
   void keepsCachedRowsThroughKills() {
     try (ProcessCluster cluster =
         new ProcessCluster(
-            LinealCommand.DEFAULT,
+            createPythonCommand(),
             directory,
             "--coordinators=2",
             "--workers=2",
@@ -106,9 +106,13 @@ class DataFrameTest {
     }
   }
 
+  private static LinealCommand createPythonCommand() {
+    return new LinealCommand(Map.of("PYSPARK_PYTHON", SparkClients.installPython()));
+  }
+
   private ProcessCluster startCluster() {
     return new ProcessCluster(
-        new LinealCommand(Map.of("PYSPARK_PYTHON", SparkClients.installPython())),
+        createPythonCommand(),
         directory,
         "--workers=1",
         "--worker-cores=2",

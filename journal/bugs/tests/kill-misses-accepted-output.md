@@ -1,0 +1,19 @@
+# A test's kill missed the accepted output
+
+**Found by** CI: `DataFrameTest.keepsCachedRowsThroughKills` failed with "the kills during these writes never lost needed output". Its rows were right.
+
+**Cause.** The test paused both workers after a job's first accepted batch, and killed the one with the most bytes on its disk. That need not be the holder of that batch. The test allowed three rounds.
+In three rounds on 4 cores, the kills during the second and third write lost nothing in 6 of 6 jobs, with 4 to 7 of 128 tasks complete. Their rows equalled the first table's, so no output was missing.
+The product has no fault: when the victim does hold accepted output, the same jobs report 112 checkpoint reads and 1 rollback.
+
+**Replacement.** A Python function blocks each job's last stage, whose input is then complete. The victim is the worker with the most bytes in the segments of that input.
+Prefetching and copies on peers are off, so the other worker cannot have the lost rows.
+
+| | Before | Now |
+| --- | --- | --- |
+| Faults | A worker and the leader, twice; `unpersist` and a worker | The same |
+| Loss of needed output | In one of three rounds | In the only round, for each write |
+| Checks of rows and cache files | Each round | The same |
+| Time of the kill | After the first batch | After all stages but the last, so the salts exist too |
+
+The test no longer kills during a scan or with prefetching. `WorkerLossTest` and `RealisticWorkerLossTest` do both. A run takes 33 s on 4 cores, and three rounds took 65 s.
