@@ -23,6 +23,6 @@ Recording the directory's listing at the first attempt needs no clock, but was n
 
 **Cost.** Two more listings per late attempt, and none for a running job.
 
-**Remains.** A cluster's next leader publishes a running job's export without this check. A file that is moved in with an old modification time is still replaced. After a restore the times are those of the copies, so a failed job's export can stay staged. `DecidedExportTest` reproduces the first two as known issues.
+**Replaced.** This fix missed a next leader, moved files and restores, so [a record of the directory](late-publication-trusted-modification-times.md) has replaced the times.
 
 **Tests.** `DecidedExportTest.latePublicationKeepsALaterExportToAPartition`, `finishedTransactionKeepsFilesThatFollowItsDecision` and `latePublicationReplacesEarlierFiles`.

@@ -30,6 +30,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(180)
 class DecidedExportTest {
   private static final String ATTEMPT_URI_PART = "/_attempts/";
+  private static final String RECORD_URI_PART = "/_lineal-replaceable/";
 
   private TransactionFixture fixture;
   private TestCluster cluster;
@@ -143,8 +144,7 @@ class DecidedExportTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void finishedTransactionKeepsFilesThatFollowItsDecision(boolean isLogLost)
-      throws InterruptedException {
+  void finishedTransactionKeepsFilesThatFollowItsDecision(boolean isLogLost) {
     if (isLogLost) {
       fixture.killRun(sql, null, "/start.json");
     } else {
@@ -152,7 +152,7 @@ class DecidedExportTest {
       fixture.runRequest(store, fixture.createRequest(sql, null));
       assertThat(store.hasCrashed()).isTrue();
     }
-    writeLaterFile();
+    writeFile();
 
     assertThat(fixture.readRows()).isEqualTo("a2 b3");
 
@@ -160,14 +160,6 @@ class DecidedExportTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.LOST_DATA,
-      trigger =
-          "A file with an old modification time is moved into the directory of a failed job's [export](exports.md#publication), which is published later",
-      effect = "The publication deletes that file")
-  @ExpectedToFail(
-      value = "Only its modification time shows that a file follows the decision",
-      withExceptions = AssertionError.class)
   void latePublicationKeepsAMovedFileWithAnOldModificationTime(@TempDir Path sourceDirectory)
       throws IOException {
     Path source = Files.writeString(sourceDirectory.resolve("other.csv"), "9");
@@ -180,18 +172,10 @@ class DecidedExportTest {
 
     assertThat(fixture.readRows()).isEqualTo("a2 b3");
 
-    assertThat(readExport()).contains("9");
+    assertThat(readExport()).containsExactly("9");
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.LOST_DATA,
-      trigger =
-          "A cluster's leader dies between the commit and the [publication](exports.md#publication) of an export, and a file is written to its directory before the next leader starts",
-      effect = "The next leader's publication deletes that file, however long the outage was")
-  @ExpectedToFail(
-      value = "Only the publication for an ended job or an abandoned run checks for later files",
-      withExceptions = AssertionError.class)
   void nextLeaderKeepsFilesThatFollowTheDecision() throws InterruptedException {
     Coordinator leader = cluster.startLeader(store);
     cluster.startWorker(cluster.createStore(), leader);
@@ -199,17 +183,57 @@ class DecidedExportTest {
     String jobId = leader.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
     TestCluster.waitUntil("the leader crashes", store::hasCrashed);
     leader.close();
-    writeLaterFile();
+    writeFile();
 
     Coordinator successor = cluster.startLeader(cluster.createStore());
-    successor.getJobService().waitForJob(jobId, TestCluster.TIMEOUT);
+    JobStatus status = successor.getJobService().waitForJob(jobId, TestCluster.TIMEOUT);
 
-    assertThat(readExport()).contains("9");
+    assertThat(status.errorMessage()).contains("other.csv, which was written after its decision");
+    assertThat(readExport()).containsExactly("9");
+    fixture.deleteDirectory("archive");
+    TestCluster.waitUntil("the export is published", () -> !readExport().isEmpty());
+    assertRowIsMoved();
+  }
+
+  /** The first leader has recorded the directory, and dies before its decision. */
+  @Test
+  void nextLeaderReplacesFilesThatPrecedeTheDecision() throws InterruptedException {
+    Coordinator leader = cluster.startLeader(store);
+    cluster.startWorker(cluster.createStore(), leader);
+    store.crashAfterWriteTo(RECORD_URI_PART);
+    String jobId = leader.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
+    TestCluster.waitUntil("the leader crashes", store::hasCrashed);
+    leader.close();
+    writeFile();
+
+    Coordinator successor = cluster.startLeader(cluster.createStore());
+    JobStatus status = successor.getJobService().waitForJob(jobId, TestCluster.TIMEOUT);
+
+    assertThat(status.state()).as(status.errorMessage()).isEqualTo(JobState.SUCCEEDED);
+    assertRowIsMoved();
+    assertThat(cluster.listFiles("_lineal-export-archive"))
+        .noneMatch(uri -> uri.contains(RECORD_URI_PART));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/start.json", "/_started/"})
+  void leaderKeepsFilesThatArriveDuringAnOutage(String uriPart) throws InterruptedException {
+    JobService service = startCluster();
+    AtomicInteger attemptCount = failAndCountWrites(uriPart);
+    String jobId = service.submitJob(fixture.createRequest(sql, null)).jobId();
+    TestCluster.waitUntil("the step is repeated", () -> attemptCount.get() > 2);
+    writeFile();
+
+    store.failWritesTo();
+    JobStatus status = service.waitForJob(jobId, TestCluster.TIMEOUT);
+
+    assertThat(status.errorMessage()).contains("other.csv, which was written after its decision");
+    assertThat(readExport()).containsExactly("9");
   }
 
   @Test
   void latePublicationReplacesEarlierFiles() {
-    var _ = writeFile(cluster.createStore().asStore());
+    writeFile();
     fixture.killRun(sql, null, "/start.json");
 
     assertThat(fixture.readRows()).isEqualTo("a2 b3");
@@ -220,14 +244,7 @@ class DecidedExportTest {
   @Test
   void cancelledJobRepeatsItsCatalogUpdateAfterTransientErrors() throws InterruptedException {
     JobService service = startCluster();
-    AtomicInteger attemptCount = new AtomicInteger();
-    store.failWritesTo(ATTEMPT_URI_PART);
-    store.setRequestListener(
-        uri -> {
-          if (uri.contains(ATTEMPT_URI_PART)) {
-            attemptCount.incrementAndGet();
-          }
-        });
+    AtomicInteger attemptCount = failAndCountWrites(ATTEMPT_URI_PART);
     String jobId = service.submitJob(fixture.createRequest(sql, null)).jobId();
     TestCluster.waitUntil("the publication has failed", () -> attemptCount.get() > 0);
 
@@ -241,18 +258,26 @@ class DecidedExportTest {
     assertRowIsMoved();
   }
 
-  private void writeLaterFile() throws InterruptedException {
-    long startMillis = System.currentTimeMillis();
-    Store writer = cluster.createStore().asStore();
-    // A file system's clock can lag by some milliseconds.
-    TestCluster.waitUntil("a later modification time", () -> writeFile(writer) > startMillis);
+  /** Returns the number of requests to the URIs with {@code uriPart}. */
+  private AtomicInteger failAndCountWrites(String uriPart) {
+    AtomicInteger requestCount = new AtomicInteger();
+    store.failWritesTo(uriPart);
+    store.setRequestListener(
+        uri -> {
+          if (uri.contains(uriPart)) {
+            requestCount.incrementAndGet();
+          }
+        });
+    return requestCount;
   }
 
-  /** Writes the row 9 to the export's directory, and returns the file's modification time. */
-  private long writeFile(Store writer) {
-    String uri = cluster.getUri("archive/other.csv");
-    writer.putObject(uri, List.of(StandardCharsets.UTF_8.encode("9")));
-    return writer.findObject(uri).modifiedTimeMillis();
+  /** Writes the row 9 to the export's directory. */
+  private void writeFile() {
+    cluster
+        .createStore()
+        .asStore()
+        .putObject(
+            cluster.getUri("archive/other.csv"), List.of(StandardCharsets.UTF_8.encode("9")));
   }
 
   private JobService startCluster() throws InterruptedException {

@@ -48,6 +48,16 @@ class RandomExportTest {
     }
   }
 
+  /** No publisher may take the files of another export for those of another tool. */
+  @Test
+  void exportsOfInterruptedJobsNeverMix() throws Exception {
+    for (int seed = 0; seed < RUN_COUNT / 2; seed++) {
+      Run run = new Run(new MemoryStore(), "s3://bucket/out", seed);
+      run.interruptedTransactionUri = "s3://bucket/purged";
+      run.runExports();
+    }
+  }
+
   @Test
   @Slow
   void exportsNeverMixInMinio(@TempDir Path directory) throws Exception {
@@ -68,6 +78,7 @@ class RandomExportTest {
     private final List<Runnable> delayedWrites = new ArrayList<>();
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
     private long visibleExport;
+    private String interruptedTransactionUri;
 
     Run(Store store, String uri, int seed) {
       this.store = store;
@@ -97,7 +108,7 @@ class RandomExportTest {
       }
       // A publisher's version hint is written in the background, and can still delay a write.
       synchronized (this) {
-        new ExportPublisher(store, target).publishExport();
+        new ExportPublisher(store, target, () -> {}, interruptedTransactionUri).publishExport();
         delayedWrites.forEach(Runnable::run);
       }
 
@@ -129,7 +140,8 @@ class RandomExportTest {
               Proxy.newProxyInstance(
                   Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
       try {
-        new ExportPublisher(faultyStore, target).publishExport();
+        new ExportPublisher(faultyStore, target, () -> {}, interruptedTransactionUri)
+            .publishExport();
         checkPublished(export);
       } catch (Kill _) {
         // The next publisher continues.

@@ -2,6 +2,7 @@ package io.lineal.transaction;
 
 import io.lineal.core.table.TableTarget;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The tables that transactions change. Any call may throw a {@link LinealException}. */
 public interface TableCatalog {
@@ -29,4 +30,10 @@ public interface TableCatalog {
    */
   default void checkWriteSkew(
       TransactionContext context, TransactionRecord record, String handleId) {}
+
+  /**
+   * Stores what the publication of {@code record} needs to know about the time before its decision.
+   * Each process calls it directly before it tries to decide, so another may have decided.
+   */
+  default void prepareDecision(TransactionRecord record, BooleanSupplier isDecided) {}
 }

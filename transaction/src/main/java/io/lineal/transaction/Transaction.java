@@ -112,6 +112,7 @@ public final class Transaction {
       if (record.hasSeveralTables()) {
         preparer.markTables(tables);
       }
+      context.catalog().prepareDecision(record, directory::isDecided);
     } catch (LinealException e) {
       return resolveIfDecided(e);
     }

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 record CatalogTasks(
     Store store,
     StateLayout layout,
-    boolean isAbandonedRun,
+    boolean isCommitInterrupted,
     CommitTimeouts timeouts,
     CatalogProgress progress,
     Runnable leadershipCheck,
@@ -171,12 +171,13 @@ record CatalogTasks(
     for (TableTarget target :
         new DecidedExports(jobStore).filterExports(command.job().listTargets())) {
       try {
-        ExportPublisher publisher = new ExportPublisher(jobStore, target, progressListener);
-        if (isAbandonedRun) {
-          // Days can have passed since the run's death.
-          publisher.checkNoLaterFiles(command.job().listTransactionUris().lastEntry().getValue());
-        }
-        publisher.publishExportSerially();
+        // After an interruption, days can have passed since the decision.
+        String interruptedUri =
+            isFirstAttempt && !isCommitInterrupted
+                ? null
+                : command.job().listTransactionUris().lastEntry().getValue();
+        new ExportPublisher(jobStore, target, progressListener, interruptedUri)
+            .publishExportSerially();
       } catch (LinealException e) {
         if (e.getCode() == ErrorCode.STORE_UNAVAILABLE || e instanceof CommitBlockedException) {
           throw e;

@@ -19,6 +19,8 @@ import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.Volumes;
 import io.lineal.table.JobCleaner;
+import io.lineal.table.commit.ReplaceableFiles;
+import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.maintenance.DecidedExports;
 import io.lineal.table.maintenance.ExportPublisher;
 import java.util.ArrayList;
@@ -83,23 +85,36 @@ final class CleanupTasks {
 
   /** Publishes the exports that a failed job has committed. Returns false if one is outstanding. */
   boolean tryPublishExports(EndedJob job) {
-    DecidedExports decidedExports = new DecidedExports(store);
-    List<TableTarget> exports = decidedExports.filterExports(job.targets());
-    if (exports.isEmpty() || job.status().state() == JobState.SUCCEEDED) {
-      return true;
-    }
+    List<TableTarget> exports = new DecidedExports(store).filterExports(job.targets());
     try {
-      // The log of a blocked transaction has only some of its commits.
-      if (job.status().errorCode() != ErrorCode.TRANSACTION_BLOCKED
-          && job.commits().stream().anyMatch(commit -> commit.isTo(exports.getFirst()))) {
-        decidedExports.publishCommits(exports, job.commits(), job.transactionUris().getLast());
-        return true;
+      if (!exports.isEmpty()
+          && job.status().state() != JobState.SUCCEEDED
+          && !publishExports(job, exports)) {
+        return false;
       }
-      return job.transactionUris().stream().allMatch(decidedExports::publishTransaction);
+      // A delayed request can still commit the export of a job with an unknown outcome.
+      if (job.status().errorCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        for (TableTarget export : exports) {
+          new ReplaceableFiles(new ExportDirectory(store, export.name()), job.status().jobId())
+              .deleteRecord();
+        }
+      }
+      return true;
     } catch (RuntimeException e) {
       JobLogger.logFailure(job.status().jobId(), "export", e);
       return false;
     }
+  }
+
+  private boolean publishExports(EndedJob job, List<TableTarget> exports) {
+    DecidedExports decidedExports = new DecidedExports(store);
+    // The log of a blocked transaction has only some of its commits.
+    if (job.status().errorCode() != ErrorCode.TRANSACTION_BLOCKED
+        && job.commits().stream().anyMatch(commit -> commit.isTo(exports.getFirst()))) {
+      decidedExports.publishCommits(exports, job.commits(), job.transactionUris().getLast());
+      return true;
+    }
+    return job.transactionUris().stream().allMatch(decidedExports::publishTransaction);
   }
 
   /** Returns whether a delayed deletion of _SUCCESS can still arrive, which needs more passes. */

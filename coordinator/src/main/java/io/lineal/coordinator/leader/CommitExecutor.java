@@ -110,7 +110,7 @@ final class CommitExecutor {
         new CatalogTasks(
             context.store(),
             context.layout(),
-            context.isAbandonedRun(),
+            transactionTasks.isInterrupted(jobId),
             timeouts,
             catalogProgress,
             ownershipCheck,

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -38,7 +39,10 @@ import java.util.function.Supplier;
 /** Makes one attempt at a commit command, and returns the event that answers it. */
 final class TransactionTasks {
   private record OpenTransaction(
-      String uri, TransactionOwner owner, Supplier<TransactionRecord> record) {}
+      String uri,
+      TransactionOwner owner,
+      Supplier<TransactionRecord> record,
+      AtomicInteger attemptCount) {}
 
   private final LeaderContext context;
   private final Predicate<JobIdentity> isOwnerAlive;
@@ -76,7 +80,14 @@ final class TransactionTasks {
                 last != null && last.uri().equals(command.getUri())
                     ? last
                     : openTransaction(command));
+    open.attemptCount().incrementAndGet();
     return () -> describeResult(command, runGuardedStep(command, open));
+  }
+
+  /** Returns false if this leader has run the job's last transaction in one attempt. */
+  boolean isInterrupted(String jobId) {
+    OpenTransaction open = transactionsByJobId.get(jobId);
+    return open == null || open.attemptCount().get() > 1;
   }
 
   void removeJob(String jobId) {
@@ -140,7 +151,10 @@ final class TransactionTasks {
             failure -> timeouts.recordFailure(jobId, failure.getCode(), earlierTime));
     RunningJobs jobs = runningJobs.get();
     return new OpenTransaction(
-        command.getUri(), owner, Suppliers.memoize(() -> createRecord(command, jobs)));
+        command.getUri(),
+        owner,
+        Suppliers.memoize(() -> createRecord(command, jobs)),
+        new AtomicInteger());
   }
 
   /**

@@ -11,17 +11,23 @@ import io.lineal.table.CommitRequest;
 import io.lineal.table.manifest.OutputManifests;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.StructLike;
+import org.jspecify.annotations.Nullable;
 
-/** The partition directories of an export. */
+/** The partition directories and file names of an export. */
 public final class ExportPaths {
   private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
 
   /** The characters that Hive and Spark escape in the name of a partition directory. */
   private static final CharMatcher ESCAPED =
       CharMatcher.inRange('\0', '\u001f').or(CharMatcher.anyOf("\"#%'*/:=?\\\u007f{[]^"));
+
+  private static final Pattern FILE_NAME = Pattern.compile("part-\\d{5,}-(\\p{XDigit}{16})\\..+");
 
   private static final int MAX_NAME_BYTES = 255;
   private static final int MAX_LOCAL_PATH_BYTES = 4095;
@@ -100,6 +106,17 @@ public final class ExportPaths {
         ErrorCode.INVALID_ARGUMENT,
         "Cannot export to %s: the partition directory '%.80s...' %s, which the store does not allow. Shorten or hash the partition values"
             .formatted(exportUri, directory, cause));
+  }
+
+  /** Returns the ID in the names part-NNNNN-ID.EXT of an export's files. */
+  public static String formatExportId(long snapshotId) {
+    return HexFormat.of().toHexDigits(snapshotId);
+  }
+
+  /** Returns null unless the file is named like that of an export. */
+  public static @Nullable String findExportId(String fileUri) {
+    Matcher name = FILE_NAME.matcher(Uris.getFileName(fileUri));
+    return name.matches() ? name.group(1) : null;
   }
 
   /** Returns the relative path with a trailing slash, or "" without partitions. */

@@ -2,9 +2,12 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Store;
+import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RenamedTables;
 import io.lineal.table.iceberg.RestCatalog;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /** Gives transactions access to Iceberg tables, in directories and in REST catalogs. */
 public final class IcebergCatalog implements TableCatalog {
@@ -86,6 +90,19 @@ public final class IcebergCatalog implements TableCatalog {
     }
     checksByHandleId.remove(handleId);
     var _ = request.awaitResult();
+  }
+
+  @Override
+  public void prepareDecision(TransactionRecord record, BooleanSupplier isDecided) {
+    for (TableUpdate update : record.updates()) {
+      TableTarget target = update.target();
+      if (ExportDirectory.isExport(store, target)
+          && ExportFormat.findFormat(target.layout().newProperties()) instanceof ExportFormat format
+          && format.mode() != ExportFormat.Mode.APPEND) {
+        new ReplaceableFiles(new ExportDirectory(store, target.name()), record.job().jobId())
+            .recordFiles(isDecided);
+      }
+    }
   }
 
   @Override

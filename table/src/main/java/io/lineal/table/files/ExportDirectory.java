@@ -8,8 +8,10 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.DirectoryExchange;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The destination of an export. A hidden Iceberg table beside it stages its files. */
 public record ExportDirectory(Store store, String uri) {
@@ -59,6 +61,20 @@ public record ExportDirectory(Store store, String uri) {
     return getStagingUri() + "/_published";
   }
 
+  /** Has an object N-ID for each export since the last overwrite that may have revealed files. */
+  public String getStartMarkersUri() {
+    return getStagingUri() + "/_started";
+  }
+
+  /** Lists the directory recursively, and retains one page at a time. */
+  public Stream<Store.ObjectInfo> streamObjects() {
+    return Stream.iterate(
+            store.listPage(uri, null),
+            Objects::nonNull,
+            page -> page.nextToken() == null ? null : store.listPage(uri, page.nextToken()))
+        .flatMap(page -> page.objects().stream());
+  }
+
   public boolean isPublished(long sequenceNumber) {
     return store.findObject(getMarkersUri() + "/" + sequenceNumber) != null;
   }
@@ -77,12 +93,7 @@ public record ExportDirectory(Store store, String uri) {
     listing.objects().forEach(object -> checkEntry(object.uri()));
     listing.directoryUris().forEach(childUri -> checkEntry(childUri + "/"));
     if (mode != ExportFormat.Mode.APPEND && !listing.directoryUris().isEmpty()) {
-      String token = null;
-      do {
-        Store.ObjectPage page = store.listPage(uri, token);
-        page.objects().forEach(object -> checkEntry(object.uri()));
-        token = page.nextToken();
-      } while (token != null);
+      streamObjects().forEach(object -> checkEntry(object.uri()));
     }
     for (Matcher child = TABLE_CHILD.matcher(uri); child.find(); ) {
       String tableUri = uri.substring(0, child.start());

@@ -69,7 +69,8 @@ public record DecidedExports(Store store) {
             .filter(commit -> commit.isTo(export))
             .forEach(
                 commit ->
-                    new ExportPublisher(store, export).publishIfCurrent(commit, transactionUri));
+                    new ExportPublisher(store, export, () -> {}, transactionUri)
+                        .publishIfCurrent(commit));
       } catch (RuntimeException e) {
         failure = e;
       }

@@ -13,9 +13,9 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Store.PendingWrite;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.DirectoryExchange;
+import io.lineal.table.commit.ExportPaths;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.DirectoryCatalog;
-import io.lineal.transaction.TransactionDirectory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +28,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a directory by the files of the current snapshot of its staging table. Any number of
@@ -57,12 +58,25 @@ public final class ExportPublisher {
   private final SuccessDeletions deletions;
   private final Runnable progressListener;
 
+  /** Null for a job that nothing has interrupted, which replaces whatever the directory has. */
+  private final @Nullable String interruptedTransactionUri;
+
   public ExportPublisher(Store store, TableTarget target) {
     this(store, target, () -> {});
   }
 
   /** {@code progressListener} is called after each step, from any thread. */
   public ExportPublisher(Store store, TableTarget target, Runnable progressListener) {
+    this(store, target, progressListener, null);
+  }
+
+  /** With {@code interruptedTransactionUri}, it deletes no file that follows the decision. */
+  public ExportPublisher(
+      Store store,
+      TableTarget target,
+      Runnable progressListener,
+      @Nullable String interruptedTransactionUri) {
+    this.interruptedTransactionUri = interruptedTransactionUri;
     this.progressListener = progressListener;
     this.store = store;
     this.destination = new ExportDirectory(store, target.name());
@@ -90,34 +104,12 @@ public final class ExportPublisher {
    * Publishes for a job that may have ended long ago. Does nothing if a later export has superseded
    * {@code commit}, or the table was deleted.
    */
-  void publishIfCurrent(TableCommit commit, String transactionUri) {
+  void publishIfCurrent(TableCommit commit) {
     TableMetadata table = catalog.loadMetadata();
     if (table != null
         && table.currentSnapshot() != null
         && table.currentSnapshot().snapshotId() == commit.snapshotId()) {
-      checkNoLaterFiles(transactionUri);
       publishExport();
-    }
-  }
-
-  /** The staging table orders neither other tools nor exports to a parent or a partition. */
-  public void checkNoLaterFiles(String transactionUri) {
-    TableMetadata table = loadTable();
-    if (isPublished(table)) {
-      return;
-    }
-    // A blocked transaction commits long after its decision, which a purge can delete.
-    long decisionMillis =
-        new TransactionDirectory(store, transactionUri)
-            .findDecisionTimeMillis()
-            .orElse(table.currentSnapshot().timestampMillis());
-    String laterUri =
-        new ExportedFiles(store, table).findLaterFile(destination.uri(), decisionMillis);
-    if (laterUri != null) {
-      throw new LinealException(
-          ErrorCode.COMMIT_CONFLICT,
-          "The export to %s would delete %s, which was written after its decision. Move that file, or delete %s to discard the export"
-              .formatted(destination.uri(), laterUri, destination.getStagingUri()));
     }
   }
 
@@ -175,17 +167,22 @@ public final class ExportPublisher {
   }
 
   private void deleteStagedFiles(TableMetadata table) {
+    ExportedFiles export = new ExportedFiles(store, table);
     try {
       store.deleteObjects(
-          new ExportedFiles(store, table)
-              .listFiles().stream()
-                  .map(ExportedFiles.File::stagedUri)
-                  .filter(Objects::nonNull)
-                  .toList());
+          export.listFiles().stream()
+              .map(ExportedFiles.File::stagedUri)
+              .filter(Objects::nonNull)
+              .toList());
     } catch (ObjectChangedException _) {
       // The publisher of a later export has expired the snapshot.
     }
     store.deleteObjects(listEntries(markersUri, number -> number < getNumber(table)));
+    if (export.getFormat().mode() == ExportFormat.Mode.REPLACE) {
+      store.deleteObjects(
+          listEntries(destination.getStartMarkersUri(), number -> number < getNumber(table)));
+    }
+    export.openReplaceableFiles(destination).deleteRecord();
     listEntries(attemptsUri, number -> number <= getNumber(table)).forEach(this::discardAttempt);
     revokeWrites(number -> number <= getNumber(table));
   }
@@ -198,6 +195,13 @@ public final class ExportPublisher {
     destination.checkReplaceable(format.mode());
     maintenance.expireEarlierSnapshots();
     revokeWrites(number -> number < getNumber(table));
+    store.putObject(
+        "%s/%d-%s"
+            .formatted(
+                destination.getStartMarkersUri(),
+                getNumber(table),
+                ExportPaths.formatExportId(table.currentSnapshot().snapshotId())),
+        List.of());
     if (format.mode() == ExportFormat.Mode.REPLACE && destination.isAtomicallyReplaceable()) {
       return tryExchange(table, export, files);
     }
@@ -232,6 +236,7 @@ public final class ExportPublisher {
               });
       store.putObject(attemptUri + "/" + ExportDirectory.SUCCESS_NAME, List.of());
       listEntries(attemptsUri, number -> number < getNumber(table)).forEach(this::discardAttempt);
+      checkNoLaterFiles(table, export, files);
       // From here on, a publisher that has discarded this attempt makes the exchange fail.
       if (!isPending(table)) {
         return false;
@@ -241,6 +246,14 @@ public final class ExportPublisher {
       return true;
     } finally {
       discardAttempt(attemptUri);
+    }
+  }
+
+  private void checkNoLaterFiles(
+      TableMetadata table, ExportedFiles export, List<ExportedFiles.File> files) {
+    if (interruptedTransactionUri != null) {
+      new LaterFiles(destination, table, export)
+          .checkNoneIsReplaced(files, interruptedTransactionUri);
     }
   }
 
@@ -260,12 +273,14 @@ public final class ExportPublisher {
     String prefix = destination.uri() + "/";
     Predicate<String> isReplaced = export.matchReplacedPaths(files);
     List<String> existingUris =
-        store.listObjects(destination.uri()).stream().map(Store.ObjectInfo::uri).toList();
-    List<String> otherUris =
-        existingUris.stream()
+        destination
+            .streamObjects()
+            .map(Store.ObjectInfo::uri)
             .filter(
-                uri -> !uri.equals(successUri) && isReplaced.test(uri.substring(prefix.length())))
+                uri -> uri.equals(successUri) || isReplaced.test(uri.substring(prefix.length())))
             .toList();
+    checkNoLaterFiles(table, export, files);
+    List<String> otherUris = existingUris.stream().filter(uri -> !uri.equals(successUri)).toList();
     List<Supplier<PendingWrite>> fileWrites =
         files.stream()
             .<Supplier<PendingWrite>>map(

@@ -4,12 +4,13 @@ import io.lineal.core.table.ExportFormat;
 import io.lineal.format.export.ExportFiles;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.ExportPaths;
+import io.lineal.table.commit.ReplaceableFiles;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.Manifests;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -34,11 +35,12 @@ final class ExportedFiles {
     this.store = store;
     this.table = table;
     this.format = Objects.requireNonNull(ExportFormat.findFormat(table.properties()));
-    this.nameSuffix = formatSuffix(table.currentSnapshot().snapshotId());
+    this.nameSuffix = "-" + ExportPaths.formatExportId(table.currentSnapshot().snapshotId());
   }
 
-  private static String formatSuffix(long snapshotId) {
-    return "-" + HexFormat.of().toHexDigits(snapshotId);
+  ReplaceableFiles openReplaceableFiles(ExportDirectory destination) {
+    String jobId = table.currentSnapshot().summary().get(ConsistencyRecord.JOB_ID_PROPERTY);
+    return new ReplaceableFiles(destination, Objects.requireNonNull(jobId));
   }
 
   ExportFormat getFormat() {
@@ -92,26 +94,6 @@ final class ExportedFiles {
     return path ->
         !Uris.getFileName(path).contains(nameSuffix + ".")
             && (isReplaced.test(path) || Store.isPendingWrite(path));
-  }
-
-  /** Returns a file that the export deletes, and that is newer than {@code decisionMillis}. */
-  @Nullable String findLaterFile(String directoryUri, long decisionMillis) {
-    Predicate<String> isReplaced = matchReplacedPaths(listFiles());
-    return store.listObjects(directoryUri).stream()
-        .filter(object -> object.modifiedTimeMillis() > decisionMillis)
-        .map(Store.ObjectInfo::uri)
-        .filter(uri -> isReplaced.test(uri.substring(directoryUri.length() + 1)))
-        .filter(uri -> !isPublisherFile(Uris.getFileName(uri)))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** The previous export's publisher can still reveal its files after this one's decision. */
-  private boolean isPublisherFile(String name) {
-    Long parentId = table.currentSnapshot().parentId();
-    return name.startsWith(".")
-        || name.equals(ExportDirectory.SUCCESS_NAME)
-        || (parentId != null && name.contains(formatSuffix(parentId) + "."));
   }
 
   byte[] encodeEmptyFile() {
