@@ -11,4 +11,6 @@ An export on a disk that was full for 3 s ended likewise. The recovery of a kill
 
 **Cost.** A cancellation during a lasting outage of the catalog takes 60 s from the first failure, and the last attempt's own retries; 166 s were measured on MinIO. The tester's swap now succeeds after 4.1 s.
 
+**Remains.** That is longer than the manual's 60 s, as it is for a commit. A timer that ends the running attempt was not built: a repeated publication reports no progress until it has come as far as the earlier one, so the timer would end a healthy job with `OUTCOME_UNKNOWN`. `JobLifecycleTest` reproduces it as a known issue.
+
 **Test.** `DecidedExportTest.cancelledJobRepeatsItsCatalogUpdateAfterTransientErrors`.

@@ -20,6 +20,6 @@ A standalone run keeps its log while an export is outstanding, so that the next 
 **Cost.** A successful job makes no further request. A job that finishes another's transaction reads its record again, and waits for the export's publication.
 A directory can now change after its job has failed, as a table of a blocked transaction can. Times were not measured.
 
-**Remains.** If the log is lost between the transaction's outcome and the publication, and the job has no key, nothing leads to the export.
+A job without a key that loses its log after the transaction's outcome needed [another fix](export-of-a-lost-log-stayed-staged.md).
 
 **Tests.** `DecidedExportTest`. `ExportTest.failedPublicationIsNotReportedAsPublished` asserted that the export stays unpublished after its obstacle is removed; it now checks the directory while the obstacle exists.

@@ -8,7 +8,6 @@ import io.lineal.client.JobStatus;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A script moves the row 1 from table a to an export, and is interrupted after its decision. */
 @Timeout(180)
@@ -104,20 +102,50 @@ class DecidedExportTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "The log of a job without a submission key is lost after its last commit, and before its [export](exports.md#publication) is published",
-      effect = "The job's tables are changed, and the export's files stay in its staging table")
-  @ExpectedToFail(
-      value = "Later jobs do not read the record of a finished transaction",
-      withExceptions = AssertionError.class)
   void queryPublishesTheExportOfAFinishedTransactionWithoutALog() {
     fixture.killRun(sql, null, "/outcome.json");
 
     fixture.readRows();
 
     assertRowIsMoved();
+  }
+
+  /** A query must not wait for the store of an export that has its job's cleanup. */
+  @Test
+  void queryLeavesTheExportOfAFailedJobToItsCluster() throws InterruptedException {
+    JobService service = startCluster();
+    store.denyWritesTo(ATTEMPT_URI_PART);
+    String jobId = service.submitJob(fixture.createRequest(sql, null)).jobId();
+    assertThat(service.waitForJob(jobId, TestCluster.TIMEOUT).state()).isEqualTo(JobState.FAILED);
+    TestCluster.waitUntil(
+        "history has the job",
+        () -> cluster.listFiles("state/history-v1").stream().anyMatch(uri -> uri.contains(jobId)));
+    store.blockWritesTo(ATTEMPT_URI_PART);
+
+    try {
+      String queryId = service.submitJob(fixture.createRequest("TABLE a", null)).jobId();
+
+      assertThat(service.waitForJob(queryId, TestCluster.TIMEOUT).state())
+          .isEqualTo(JobState.SUCCEEDED);
+    } finally {
+      store.releaseWrites();
+    }
+  }
+
+  @Test
+  void clusterPublishesTheExportOfItsLostLog() throws InterruptedException {
+    Coordinator leader = cluster.startLeader(store);
+    cluster.startWorker(cluster.createStore(), leader);
+    store.crashAfterWriteTo("/outcome.json");
+    leader.getJobService().submitJob(fixture.createRequest(sql, null));
+    TestCluster.waitUntil("the leader crashes", store::hasCrashed);
+    leader.close();
+    fixture.deleteDirectory("state");
+
+    Coordinator successor = cluster.startLeader(cluster.createStore());
+    successor.getJobService().submitJob(fixture.createRequest("TABLE a", null));
+
+    assertThat(readExport()).containsExactly("1");
   }
 
   /** The later export has another staging table, as if another tool had written the file. */

@@ -19,6 +19,7 @@ import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.ManualCluster.Assignment;
 import io.lineal.simulator.plan.PlanBuilder;
 import io.lineal.simulator.plan.SimulatedPlan;
+import io.lineal.testsupport.KnownIssue;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Submission, cancellation, commit, cleanup and the division of work. */
 class JobLifecycleTest {
@@ -177,6 +179,29 @@ class JobLifecycleTest {
     assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(cluster.getCommands(Command.CleanJob.class).getFirst().job().transactionUris())
         .containsExactly(first.getUri());
+  }
+
+  /** The S3 client repeats a request for about 40 s before an attempt fails. */
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.SLOW_RECOVERY,
+      trigger =
+          "A job is cancelled while its commit or the publication of its export waits for an unavailable store",
+      effect =
+          "It ends with `OUTCOME_UNKNOWN` after up to about 3 minutes instead of [60 s](transactions.md#unknown-outcomes)")
+  @ExpectedToFail(
+      value = "The timeout starts at the first failed attempt, and ends no running one",
+      withExceptions = AssertionError.class)
+  void cancelledCommitEndsAfterItsTimeoutDespiteSlowAttempts() {
+    cluster.submitJob(createWrite(4, 1));
+    cluster.completeBatches(_ -> true);
+    cluster.handleEvent(new Event.CancelJob(1, ManualCluster.JOB_ID));
+
+    cluster.advanceTime(40_000);
+    cluster.interruptTransaction();
+    cluster.advanceTime(21_000);
+
+    assertThat(cluster.getStatus().errorCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

@@ -235,6 +235,28 @@ class ExportPublisherTest {
     assertThat(store.findObject(uri + "/_SUCCESS") != null).isEqualTo(hadSuccessFile);
   }
 
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A consumer deletes only the `_SUCCESS` of an [export](exports.md#publication) on S3 that has replaced an earlier one less than an hour ago",
+      effect = "The coordinator writes `_SUCCESS` again, so the consumer may read the export twice")
+  @ExpectedToFail(
+      value = "No store shows whether a consumer or a repeated request has deleted an object",
+      withExceptions = AssertionError.class)
+  void cleanupKeepsTheDeletionOfAConsumer() {
+    store = new MemoryStore();
+    uri = "s3://bucket/out";
+    publishExport(commitExport(20));
+    TableTarget target = commitExport(10);
+    publishExport(target);
+    store.deleteObjects(List.of(uri + "/_SUCCESS"));
+
+    var _ = new ExportPublisher(store, target).repairSuccess();
+
+    assertThat(store.findObject(uri + "/_SUCCESS")).isNull();
+  }
+
   /** As in Amazon S3, a deletion wins against an earlier upload. The first write is lost too. */
   @Test
   void successFileIsWrittenAfterItsDeletionAndChecked() {

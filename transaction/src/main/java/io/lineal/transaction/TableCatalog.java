@@ -32,7 +32,7 @@ public interface TableCatalog {
       TransactionContext context, TransactionRecord record, String handleId) {}
 
   /**
-   * Stores what the publication of {@code record} needs to know about the time before its decision.
+   * Checks and records the destinations of the exports of {@code record}, which no marker locks.
    * Each process calls it directly before it tries to decide, so another may have decided.
    */
   default void prepareDecision(TransactionRecord record, BooleanSupplier isDecided) {}

@@ -42,6 +42,7 @@ public final class Transaction {
   private volatile @Nullable TransactionRecord storedRecord;
   private final String handleId = UUID.randomUUID().toString();
   private volatile boolean hasPassedSkewCheck;
+  private volatile boolean mayHaveExports;
   private boolean isDeciding;
   private boolean isStopped;
 
@@ -238,6 +239,7 @@ public final class Transaction {
   public Recovery recover(Marker marker, boolean mayAbort) {
     boolean isPrepared = marker.state() == Marker.State.PREPARED;
     Outcome known = directory.findOutcome();
+    mayHaveExports = known != null && known.commits().stream().anyMatch(TableCommit::hasUriAsName);
     // A PREPARED marker of a committed transaction is stale, or its table was restored.
     if (known != null && !(isPrepared && known.isCommitted())) {
       return Recovery.ALREADY_ENDED;
@@ -273,6 +275,11 @@ public final class Transaction {
       return Recovery.ENDED;
     }
     return isOwnerAlive ? Recovery.PUBLISHED_FOR_OWNER : Recovery.RECOVERED;
+  }
+
+  /** Returns true if {@link #recover} has found an ended transaction that may have exports. */
+  public boolean mayHaveExports() {
+    return mayHaveExports;
   }
 
   private boolean hasPreparedTable(TransactionRecord record) {

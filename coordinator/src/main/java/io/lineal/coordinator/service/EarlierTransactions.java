@@ -269,6 +269,9 @@ final class EarlierTransactions {
   private Recovery awaitEnd(Marker marker) {
     Transaction transaction = new Transaction(context, marker.uri());
     Recovery recovery = transaction.recover(marker, false);
+    if (recovery == Recovery.ALREADY_ENDED && transaction.mayHaveExports()) {
+      new OrphanedExports(context, stateUri).publishIfOrphaned(marker.uri());
+    }
     if (recovery != Recovery.OWNER_ACTIVE) {
       return recovery;
     }

@@ -67,6 +67,11 @@ public record TableCommit(
     return !recordUri.isEmpty();
   }
 
+  /** That holds for each export. */
+  public boolean hasUriAsName() {
+    return tableName.contains("://");
+  }
+
   public TableCommit markAdopted() {
     return new TableCommit(
         tableName,

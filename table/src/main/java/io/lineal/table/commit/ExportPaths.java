@@ -5,9 +5,11 @@ import com.google.common.base.Splitter;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ExportFormat;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.CommitRequest;
+import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.manifest.OutputManifests;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
@@ -48,13 +50,7 @@ public final class ExportPaths {
     if (format == null || format.partitionNames().isEmpty() || !exportUri.contains("://")) {
       return;
     }
-    List<String> directories =
-        OutputManifests.mapFiles(
-                store,
-                request.files().manifests(),
-                file -> formatDirectory(format, file.partition()))
-            .distinct()
-            .toList();
+    List<String> directories = listDirectories(store, format, request.files());
     boolean isLocal = exportUri.startsWith(Uris.FILE_PREFIX);
     int maxBytes =
         (isLocal ? MAX_LOCAL_PATH_BYTES - ATTEMPT_PREFIX_BYTES : MAX_KEY_BYTES)
@@ -74,6 +70,34 @@ public final class ExportPaths {
               throw createRefusal(
                   exportUri, directory, "has a name of over %d bytes".formatted(MAX_NAME_BYTES));
             });
+  }
+
+  /** Refuses an export that keeps a local file with the name of one of its directories. */
+  static void checkDirectoryNames(
+      ExportDirectory destination, ExportFormat format, OutputFiles files) {
+    if (format.mode() == ExportFormat.Mode.REPLACE
+        || format.partitionNames().isEmpty()
+        || !destination.uri().startsWith(Uris.FILE_PREFIX)) {
+      return;
+    }
+    for (String directory : listDirectories(destination.store(), format, files)) {
+      for (int end = directory.indexOf('/'); end >= 0; end = directory.indexOf('/', end + 1)) {
+        String uri = destination.uri() + "/" + directory.substring(0, end);
+        if (destination.store().findObject(uri) != null) {
+          throw new LinealException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Cannot export to %s: the file %s has the name of a partition directory. Move that file"
+                  .formatted(destination.uri(), uri));
+        }
+      }
+    }
+  }
+
+  private static List<String> listDirectories(Store store, ExportFormat format, OutputFiles files) {
+    return OutputManifests.mapFiles(
+            store, files.manifests(), file -> formatDirectory(format, file.partition()))
+        .distinct()
+        .toList();
   }
 
   /** Amazon S3 limits only the whole key, but MinIO also each name. An upload is invisible. */

@@ -96,11 +96,15 @@ public final class IcebergCatalog implements TableCatalog {
   public void prepareDecision(TransactionRecord record, BooleanSupplier isDecided) {
     for (TableUpdate update : record.updates()) {
       TableTarget target = update.target();
-      if (ExportDirectory.isExport(store, target)
-          && ExportFormat.findFormat(target.layout().newProperties()) instanceof ExportFormat format
-          && format.mode() != ExportFormat.Mode.APPEND) {
-        new ReplaceableFiles(new ExportDirectory(store, target.name()), record.job().jobId())
-            .recordFiles(isDecided);
+      if (update instanceof TableUpdate.DataChange change
+          && ExportDirectory.isExport(store, target)
+          && ExportFormat.findFormat(target.layout().newProperties())
+              instanceof ExportFormat format) {
+        ExportDirectory destination = new ExportDirectory(store, target.name());
+        ExportPaths.checkDirectoryNames(destination, format, change.files());
+        if (format.mode() != ExportFormat.Mode.APPEND) {
+          new ReplaceableFiles(destination, record.job().jobId()).recordFiles(isDecided);
+        }
       }
     }
   }

@@ -7,7 +7,6 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Deletions;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,8 +19,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportTest extends CatalogFixture {
   private Path destination;
@@ -264,29 +263,36 @@ class ExportTest extends CatalogFixture {
     assertThat(readFiles("")).containsExactly("9|a");
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger = "A file has the name of a partition directory that an export appends",
-      effect = "The job fails after it has published its tables, and the export is incomplete")
-  @ExpectedToFail(
-      value = "Only the lengths of an export's paths are checked before its decision",
-      withExceptions = AssertionError.class)
-  void exportThatCannotCompletePublishesNoTable() throws IOException {
-    String append = "parquet OPTIONS (if_exists 'append', atomic false) PARTITIONED BY (p)";
-    runExport(append, "SELECT 1 v, 'a' p");
-    Files.createFile(destination.resolve("p=b"));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"if_exists 'append' | p=b", "partitionOverwriteMode 'dynamic' | p=b/q=1"})
+  void exportThatCannotCompletePublishesNoTable(String option, String path) throws IOException {
+    String format = "parquet OPTIONS (%s, atomic false) PARTITIONED BY (p, q)".formatted(option);
+    String script = "SELECT 2 v, 'b' p, 1 q; CREATE TABLE t AS SELECT 1 a";
+    runExport(format, "SELECT 1 v, 'a' p, 1 q");
+    Path obstacle = destination.resolve(path);
+    Files.createDirectories(obstacle.getParent());
+    Files.createFile(obstacle);
 
-    assertThatThrownBy(() -> runExport(append, "SELECT 2 v, 'b' p; CREATE TABLE t AS SELECT 1 a"))
+    assertThatThrownBy(() -> runExport(format, script))
+        .hasMessageContainingAll("has the name of a partition directory", "changed nothing")
         .hasMessageNotContaining("already published");
+
+    Files.delete(obstacle);
+    runExport(format, script);
+    assertThat(readFiles("")).containsExactly("1|a|1", "2|b|1");
   }
 
-  /** A file has the name of the partition directory. */
+  /** A file has the name of the directory in which a publisher records its writes. */
   @Test
   void failedPublicationIsNotReportedAsPublished() throws IOException {
     String append = "parquet OPTIONS (if_exists 'append', atomic false) PARTITIONED BY (p)";
     runExport(append, "SELECT 1 v, 'a' p");
-    Path obstacle = Files.createFile(destination.resolve("p=b"));
+    Path obstacle = destination.resolveSibling("_lineal-export-out/_writes");
+    Files.deleteIfExists(obstacle);
+    Files.createFile(obstacle);
 
     assertThatThrownBy(() -> runExport(append, "SELECT 2 v, 'b' p; CREATE TABLE t AS SELECT 1 a"))
         .hasMessageMatching(
@@ -294,7 +300,8 @@ class ExportTest extends CatalogFixture {
 
     assertThat(warehouse.readRows("TABLE files", Map.of("files", destination + "/p=a")))
         .containsExactly("1");
-    assertThat(listNames(destination)).containsExactly("_SUCCESS", "p=a", "p=b");
+    assertThat(readFiles("")).containsExactly("1|a");
+    assertThat(destination.resolve("_SUCCESS")).exists();
     assertThat(obstacle).isRegularFile();
   }
 
