@@ -443,8 +443,11 @@ class ProcessTest(SessionTest):
             self.assertRaisesRegex(errors.PySparkException, "OPERATION_CANCELED", result.result)
             wait_until(lambda: not any(map(is_running, pids)))
 
+            # The next job reuses this process, so the timeout excludes its start.
+            idle_pid = self.call_function(lambda: os.getpid())
             self.set_property("spark.lineal.progress.timeout_seconds", 5)
             result, pids = self.start_hanging_job(pool)
+            self.assertEqual(pids[0], idle_pid)
             self.assertRaisesRegex(errors.PySparkException, "NO_PROGRESS", result.result)
             wait_until(lambda: not any(map(is_running, pids)))
             self.spark.conf.unset("spark.lineal.progress.timeout_seconds")

@@ -106,7 +106,7 @@ class RandomExportTest {
       for (Future<?> publisher : publishers) {
         publisher.get();
       }
-      // A publisher's version hint is written in the background, and can still delay a write.
+      // The parallel writes of a failed publisher outlast it, and can still delay a write.
       synchronized (this) {
         new ExportPublisher(store, target, () -> {}, interruptedTransactionUri).publishExport();
         delayedWrites.forEach(Runnable::run);

@@ -12,10 +12,10 @@ import java.util.List;
  * restart. The kernel selects no port that a socket has bound, neither for a server nor for an
  * outgoing connection. With SO_REUSEADDR, a socket that does not listen still admits the child.
  */
-final class PortReservations implements AutoCloseable {
+public final class PortReservations implements AutoCloseable {
   private final List<Socket> sockets = new ArrayList<>();
 
-  int reservePort() throws IOException {
+  public int reservePort() throws IOException {
     Socket socket = new Socket();
     sockets.add(socket);
     socket.setReuseAddress(true);

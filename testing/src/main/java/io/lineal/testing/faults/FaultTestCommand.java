@@ -165,6 +165,11 @@ public final class FaultTestCommand implements Callable<Integer> {
   Duration faultInterval = Duration.ofSeconds(3);
 
   @Option(
+      names = "--await-fault",
+      description = "The last job starts only after the first of --faults has.")
+  boolean awaitsFault;
+
+  @Option(
       names = "--max-outage",
       paramLabel = "DURATION",
       description = "The longest pause or partition.")
@@ -264,6 +269,11 @@ public final class FaultTestCommand implements Callable<Integer> {
       throw new CommandLine.ParameterException(
           specification.commandLine(),
           "--maintenance needs the workload APPEND, and a local cluster without --broken-workers");
+    }
+    if (awaitsFault && (standalone || coordinatorUrls != null || !permanentFaultKinds.isEmpty())) {
+      throw new CommandLine.ParameterException(
+          specification.commandLine(),
+          "--await-fault needs a local cluster without --broken-workers");
     }
     checkCommitFaults();
     List<String> violations = new ArrayList<>();

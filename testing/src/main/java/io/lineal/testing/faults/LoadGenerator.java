@@ -135,6 +135,9 @@ final class LoadGenerator {
           (marker <= options.jobCount || gate.hasPendingFaults() || gate.hasPendingMaintenance())
               && history.getTimeMillis() < options.duration.toMillis();
           marker = lastMarker.incrementAndGet()) {
+        if (marker == options.jobCount && options.awaitsFault) {
+          history.waitForFault();
+        }
         if (marker >= options.jobCount) {
           gate.markJobsStarted();
         }

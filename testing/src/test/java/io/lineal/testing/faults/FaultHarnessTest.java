@@ -22,6 +22,7 @@ class FaultHarnessTest {
             "--directory=" + directory,
             storeOption,
             "--jobs=9",
+            "--await-fault",
             "--clicks=100000",
             "--workers=3",
             "--seed=7");
@@ -43,6 +44,7 @@ class FaultHarnessTest {
             "--minimal-shuffle-limits",
             "--workloads=ATTRIBUTION,TWO_OUTPUTS,SORTED_QUERY",
             "--jobs=6",
+            "--await-fault",
             "--clicks=50000",
             "--workers=3",
             "--max-outage=PT2S");

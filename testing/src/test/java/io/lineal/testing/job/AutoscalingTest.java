@@ -2,14 +2,13 @@ package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.cli.launch.PortReservations;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.LinealClient;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +44,7 @@ class AutoscalingTest {
       """;
 
   @TempDir private Path directory;
+  @AutoClose private final PortReservations ports = new PortReservations();
   private final List<Process> processes = new ArrayList<>();
 
   @AfterEach
@@ -59,8 +60,8 @@ class AutoscalingTest {
 
   @Test
   void scalesFromZeroForAJobAndBackToZero() throws Exception {
-    String httpAddress = findFreeAddress();
-    String controlAddress = findFreeAddress();
+    String httpAddress = reserveAddress();
+    String controlAddress = reserveAddress();
     String url = "http://" + httpAddress;
     startProcess(
         LINEAL,
@@ -123,9 +124,7 @@ class AutoscalingTest {
     }
   }
 
-  private static String findFreeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
+  private String reserveAddress() throws IOException {
+    return "127.0.0.1:" + ports.reservePort();
   }
 }

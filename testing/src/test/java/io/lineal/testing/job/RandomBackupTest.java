@@ -104,15 +104,25 @@ class RandomBackupTest {
     }
   }
 
-  /** A job starts at a random request of the backup, which continues at once or after a delay. */
+  /**
+   * A job starts at a random request of the backup, which continues at once or after a delay. The
+   * first starts no later than at the fourth listing of a root, which every backup has.
+   */
   private String createBackupDuringJobs() {
     AtomicInteger remainingJobCount = new AtomicInteger(MAX_JOB_COUNT_PER_BACKUP);
+    AtomicInteger traversalCount = new AtomicInteger();
     return fixture.createBackup(
         (methodName, uri) -> {
           synchronized (random) {
             boolean startsTraversal = fixture.roots.containsValue(uri);
-            if (methodName.equals("listDirectory")
-                && random.nextInt(startsTraversal ? 2 : 40) == 0
+            if (!methodName.equals("listDirectory")) {
+              return;
+            }
+            boolean isOverdue =
+                startsTraversal
+                    && traversalCount.incrementAndGet() == 4
+                    && remainingJobCount.get() == MAX_JOB_COUNT_PER_BACKUP;
+            if ((random.nextInt(startsTraversal ? 2 : 40) == 0 || isOverdue)
                 && remainingJobCount.getAndDecrement() > 0) {
               fixture.waitForSuccess(lastJob);
               steps.add(generateStep());

@@ -7,6 +7,7 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -71,8 +72,15 @@ class RestoredPartsTest {
   }
 
   private void cancelPendingJob() throws Exception {
+    Path marker =
+        directory.resolve("warehouse/t/metadata/lineal-" + pendingJob.jobId() + "/_backed-up");
+    assertThat(marker).exists();
     fixture.getService().cancelJob(pendingJob.jobId());
     assertThat(waitForPendingJob()).isEqualTo(JobState.CANCELLED);
+    // The tables show a cancellation once its cleanup has deleted the backup's marker.
+    while (Files.exists(marker)) {
+      Thread.sleep(10);
+    }
   }
 
   private void deleteWarehouse() throws Exception {

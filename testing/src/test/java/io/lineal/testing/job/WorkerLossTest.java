@@ -54,15 +54,7 @@ class WorkerLossTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void recomputesOrRollsBackWithoutCheckpoints(int stageNumber) throws Exception {
-    // With prefetching, the survivors may have the input of all remaining tasks of the last stage.
-    Map<String, String> settings =
-        Map.of("checkpoint", "never", "shuffle.prefetch", stageNumber == WRITE ? "never" : "auto");
-    KilledRun.Victim victim =
-        stageNumber == SALT || stageNumber == WRITE
-            ? new LargestHolder(status -> getMainStages(status).get(SALT - 1), stageNumber == WRITE)
-            : KilledRun.OLDEST;
-
-    assertRecovery(checkOutput(runWithKill(cluster, stageNumber, settings, victim)), stageNumber);
+    assertRecovery(checkOutput(runWithLoss(cluster, stageNumber)), stageNumber);
   }
 
   @Test
@@ -133,10 +125,7 @@ class WorkerLossTest {
                 "off"));
     try (ProcessCluster unsafeCluster =
         new ProcessCluster(command, directory.resolve("unsafe-cluster"), CLUSTER_OPTIONS)) {
-      assertThat(
-              runWithKill(unsafeCluster, WRITE, Map.of("checkpoint", "never"), KilledRun.OLDEST)
-                  .finalStatus()
-                  .state())
+      assertThat(runWithLoss(unsafeCluster, WRITE).finalStatus().state())
           .isEqualTo(JobState.SUCCEEDED);
       LinealCommand.Result check = data.checkOutput(warehouse);
       assertThat(check.exitCode()).isEqualTo(1);
@@ -146,7 +135,27 @@ class WorkerLossTest {
 
   private KilledRun runAndCheckOutput(int stageNumber, String checkpoint) throws Exception {
     return checkOutput(
-        runWithKill(cluster, stageNumber, Map.of("checkpoint", checkpoint), KilledRun.OLDEST));
+        runWithKill(
+            cluster, stageNumber, Map.of("checkpoint", checkpoint), selectVictim(stageNumber)));
+  }
+
+  /** Kills a worker whose output has no copy, and is still needed. */
+  private KilledRun runWithLoss(ProcessCluster target, int stageNumber) throws Exception {
+    // With prefetching, the survivors may have the input of all remaining tasks of the last stage.
+    Map<String, String> settings =
+        Map.of("checkpoint", "never", "shuffle.prefetch", stageNumber == WRITE ? "never" : "auto");
+    KilledRun.Victim victim =
+        stageNumber == SALT || stageNumber == WRITE
+            ? new LargestHolder(status -> getMainStages(status).get(SALT - 1), stageNumber == WRITE)
+            : selectVictim(stageNumber);
+    return runWithKill(target, stageNumber, settings, victim);
+  }
+
+  /** Two workers can finish half of the first stage before the third finishes a batch. */
+  private static KilledRun.Victim selectVictim(int stageNumber) {
+    return stageNumber == SCAN_CLICKS
+        ? new LargestHolder(status -> getMainStages(status).get(SCAN_CLICKS - 1), false)
+        : KilledRun.OLDEST;
   }
 
   private KilledRun checkOutput(KilledRun run) {

@@ -2,12 +2,11 @@ package io.lineal.testing.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.cli.launch.PortReservations;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,6 +22,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +35,7 @@ class ClosedDefaultsTest {
       "SELECT count(*) AS n FROM (SELECT DISTINCT id % 42 FROM range(5000))";
 
   @TempDir private Path directory;
+  @AutoClose private final PortReservations ports = new PortReservations();
   private final List<Process> processes = new ArrayList<>();
 
   /** The build must not run with the umask of these tests. */
@@ -50,8 +51,8 @@ class ClosedDefaultsTest {
 
   @Test
   void bareCoordinatorServesOnlyItsOwner() throws Exception {
-    String httpAddress = findFreeAddress();
-    String controlAddress = findFreeAddress();
+    String httpAddress = reserveAddress();
+    String controlAddress = reserveAddress();
     String url = "http://" + httpAddress;
     // The client starts first, so it has to find a token that is saved later.
     LinealCommand.Execution query = startAs("owner", "query", QUERY, "--coordinator=" + url);
@@ -89,10 +90,10 @@ class ClosedDefaultsTest {
   @Test
   void clientKeepsAGeneratedTokenWhenItsCoordinatorStops() throws Exception {
     List<String> urls = new ArrayList<>();
-    List<String> controlAddresses = List.of(findFreeAddress(), findFreeAddress());
+    List<String> controlAddresses = List.of(reserveAddress(), reserveAddress());
     List<Process> coordinators = new ArrayList<>();
     for (String controlAddress : controlAddresses) {
-      String httpAddress = findFreeAddress();
+      String httpAddress = reserveAddress();
       urls.add("--coordinator=http://" + httpAddress);
       coordinators.add(
           startAs(
@@ -249,9 +250,7 @@ class ClosedDefaultsTest {
     }
   }
 
-  private static String findFreeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
+  private String reserveAddress() throws IOException {
+    return "127.0.0.1:" + ports.reservePort();
   }
 }

@@ -9,11 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /** Records events as JSON Lines. Thread-safe. */
 public final class HistoryFile implements Closeable {
   private final long startNanos = System.nanoTime();
+  private final CountDownLatch firstFault = new CountDownLatch(1);
   private final BufferedWriter writer;
 
   public HistoryFile(Path file) throws IOException {
@@ -38,6 +40,15 @@ public final class HistoryFile implements Closeable {
       writer.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    if (event instanceof HistoryEvent.Fault) {
+      firstFault.countDown();
+    }
+  }
+
+  public void waitForFault() throws InterruptedException {
+    if (!firstFault.await(10, TimeUnit.MINUTES)) {
+      throw new IllegalStateException("No fault has started within 10 minutes");
     }
   }
 
