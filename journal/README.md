@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their meas
 from the time of the decision; the current ones are in [Performance](../docs/performance.md).
 
 Each note in `bugs/` records one bug, or several with one cause: who found it, how it showed, the fix and its test. [rechecks](rechecks) has what other testers found in the fixes. A script that a note names was a temporary reproduction, and is not in the repository. The areas are
-[backups](bugs/backups), [cleanup](bugs/cleanup), [command line](bugs/command-line), [commits](bugs/commits), [coordinator](bugs/coordinator), [determinism](bugs/determinism), [formats](bugs/formats), [mounts](bugs/mounts), [recovery](bugs/recovery), [SQL](bugs/sql), [storage](bugs/storage), [tables](bugs/tables), [upgrades](bugs/upgrades), [user functions](bugs/user-functions).
+[backups](bugs/backups), [cleanup](bugs/cleanup), [command line](bugs/command-line), [commits](bugs/commits), [coordinator](bugs/coordinator), [determinism](bugs/determinism), [formats](bugs/formats), [mounts](bugs/mounts), [recovery](bugs/recovery), [SQL](bugs/sql), [storage](bugs/storage), [tables](bugs/tables), [tests](bugs/tests), [upgrades](bugs/upgrades), [user functions](bugs/user-functions).
 
 ## Consistency and recovery
 

@@ -17,3 +17,12 @@ Prefetching and copies on peers are off, so the other worker cannot have the los
 | Time of the kill | After the first batch | After all stages but the last, so the salts exist too |
 
 The test no longer kills during a scan or with prefetching. `WorkerLossTest` and `RealisticWorkerLossTest` do both. A run takes 33 s on 4 cores, and three rounds took 65 s.
+
+## The same mistake in `WorkerLossTest`
+
+A model found both cases by reading; neither failed. `KilledRun` needed the first of its ten runs in 26 of 26 cases on 4 cores.
+
+| Case | Could miss because | Now, with the same assertions |
+| --- | --- | --- |
+| A kill in the first stage, with and without checkpoints | The oldest worker had only one accepted batch in both measured runs, and none is needed to complete half of the stage | The victim has the most bytes of that stage |
+| `checkerRejectsNullsWhenRollbackIsDisabled` | The survivors could have prefetched all remaining salts | As in the other kills of the last stage: no prefetching, and the victim has the most salts and a running batch |
