@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each of several runs, which share no leader, reads the next one's target. */
 @Timeout(120)
@@ -55,26 +53,6 @@ class StandaloneWriteSkewTest {
 
       assertThat(runAround(fixture, COPY_TO_A, () -> runScript(fixture, otherSql)))
           .isEqualTo(expected);
-    }
-  }
-
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A job replaces a view, which an overlapping job of another leader or standalone run has read to write the first job's input",
-      effect = "Both commit, although no serial order gives their result (write skew)")
-  @ExpectedToFail(
-      value = "Only a leader's memory has the reads and changes of views",
-      withExceptions = AssertionError.class)
-  void replacedViewIsAChangeOfItsReader() throws Exception {
-    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
-      runScript(fixture, "CREATE VIEW v AS TABLE b");
-      String otherSql = "CREATE TABLE d AS TABLE a; CREATE OR REPLACE VIEW v AS TABLE d";
-
-      assertThat(
-              runAround(fixture, "INSERT OVERWRITE a TABLE v", () -> runScript(fixture, otherSql)))
-          .isEqualTo("COMMIT_CONFLICT");
     }
   }
 
@@ -453,7 +431,7 @@ class StandaloneWriteSkewTest {
     return fixture.runRequest(store, fixture.createRequest(sql, null));
   }
 
-  private static void runScript(TransactionFixture fixture, String sql) {
+  static void runScript(TransactionFixture fixture, String sql) {
     assertThat(fixture.runScript(sql, null)).isEqualTo("SUCCEEDED");
   }
 }

@@ -9,6 +9,7 @@ import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.Metastore;
+import io.lineal.core.table.ViewAccess;
 import io.lineal.functions.Functions;
 import io.lineal.functions.kernel.Environment;
 import io.lineal.planner.analyzer.ScriptAnalyzer;
@@ -137,7 +138,7 @@ public final class Planner {
                 : metastore.createUpdate(),
             List.of(),
             selection.fallback(),
-            metastore == null ? List.of() : metastore.getViews().listReads());
+            metastore == null ? ViewAccess.NONE : metastore.getViews().describeAccess());
     return new PlannedStatements(PlanLimits.dropOversizedFallback(plan), analyzer.getSession());
   }
 

@@ -5,8 +5,10 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.Metastore;
+import io.lineal.core.table.ViewAccess;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.core.table.ViewRead;
+import io.lineal.core.table.ViewWrite;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.IcebergViews;
@@ -81,13 +83,36 @@ final class PlannedViews implements Metastore.Views {
     Entry entry = getEntry(names.qualifyName(name));
     CatalogChange.ViewVersion version = IcebergViews.findVersion(entry.stored());
     if (version != null && !entry.isChanged()) {
-      reads.add(new ViewRead(version, Objects.requireNonNull(findView(name)).digestQuery()));
+      reads.add(
+          new ViewRead(
+              version,
+              Objects.requireNonNull(findView(name)).digestQuery(),
+              findAnnouncementRoot(entry)));
     }
   }
 
   @Override
-  public List<ViewRead> listReads() {
-    return List.copyOf(reads);
+  public ViewAccess describeAccess() {
+    List<ViewWrite> writes = new ArrayList<>();
+    for (Entry entry : entriesByKey.values()) {
+      CatalogChange.ViewVersion base = IcebergViews.findVersion(entry.stored());
+      if (base != null && entry.isChanged()) {
+        writes.add(
+            new ViewWrite(
+                String.join(".", entry.identifier()),
+                base,
+                entry.planned() == null ? null : entry.planned().digestQuery(),
+                findAnnouncementRoot(entry)));
+      }
+    }
+    return new ViewAccess(List.copyOf(reads), List.copyOf(writes));
+  }
+
+  private @Nullable String findAnnouncementRoot(Entry entry) {
+    return resolver
+        .getWarehouse()
+        .getClient()
+        .findAnnouncementRoot(Objects.requireNonNull(entry.stored()));
   }
 
   @Override

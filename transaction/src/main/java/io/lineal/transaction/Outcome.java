@@ -20,7 +20,7 @@ public record Outcome(State state, List<TableCommit> commits, List<String> undec
     ABANDONED
   }
 
-  static final Outcome ABORTED = new Outcome(State.ABORTED, List.of(), List.of());
+  public static final Outcome ABORTED = new Outcome(State.ABORTED, List.of(), List.of());
 
   public boolean isCommitted() {
     return state == State.COMMITTED;

@@ -11,11 +11,16 @@ import java.io.UncheckedIOException;
 final class TransactionCodec {
   private static final int FORMAT_VERSION = 1;
 
+  /** Adds the running jobs and the views. */
+  private static final int RECORD_VERSION = 2;
+
   private TransactionCodec() {}
 
   static byte[] encodeValue(Object value) {
     try {
-      return JsonEnvelope.wrapValue(FORMAT_VERSION, Serialization.JSON.writeValueAsBytes(value));
+      return JsonEnvelope.wrapValue(
+          value instanceof TransactionRecord ? RECORD_VERSION : FORMAT_VERSION,
+          Serialization.JSON.writeValueAsBytes(value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -23,6 +28,9 @@ final class TransactionCodec {
 
   static <T> T decodeValue(String uri, byte[] content, Class<T> type) {
     byte[] json = JsonEnvelope.unwrapValue(FORMAT_VERSION, content);
+    if (json == null && type == TransactionRecord.class) {
+      json = JsonEnvelope.unwrapValue(RECORD_VERSION, content);
+    }
     if (json == null) {
       throw new LinealException(
           ErrorCode.CORRUPT_INPUT,

@@ -4,6 +4,7 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.core.table.ViewAccess;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -15,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param index the position of this transaction in {@code job.transactionUris}
  * @param startTimeMillis decides only when other processes stop waiting for the owner
  * @param outputDigest identifies the task outputs, which differ between copies of the job's log
- * @param updates in script order
+ * @param updates in script order; none in a {@link ViewTransaction}
  * @param inputs the job's scans
  * @param earlierCommits those of the job's earlier transactions
  * @param runningJobs null in the records of releases up to 0.4.0
+ * @param views has the job's writes only from its last commit group on
  */
 public record TransactionRecord(
     JobIdentity job,
@@ -28,7 +30,13 @@ public record TransactionRecord(
     List<TableUpdate> updates,
     List<TableScan> inputs,
     List<TableCommit> earlierCommits,
-    @Nullable RunningJobs runningJobs) {
+    @Nullable RunningJobs runningJobs,
+    ViewAccess views) {
+  public TransactionRecord {
+    // Version 1 has no views.
+    views = Objects.requireNonNullElse(views, ViewAccess.NONE);
+  }
+
   /** Describes a transaction that tells nothing about other jobs. */
   public TransactionRecord(
       JobIdentity job,
@@ -38,7 +46,16 @@ public record TransactionRecord(
       List<TableUpdate> updates,
       List<TableScan> inputs,
       List<TableCommit> earlierCommits) {
-    this(job, index, startTimeMillis, outputDigest, updates, inputs, earlierCommits, null);
+    this(
+        job,
+        index,
+        startTimeMillis,
+        outputDigest,
+        updates,
+        inputs,
+        earlierCommits,
+        null,
+        ViewAccess.NONE);
   }
 
   public static String formatId(String jobId, int index) {
@@ -80,7 +97,8 @@ public record TransactionRecord(
         updates,
         inputs.stream().map(scan -> scan.withSchema(scan.schema(), scan.columns(), null)).toList(),
         earlierCommits,
-        runningJobs);
+        runningJobs,
+        views);
   }
 
   /** New tables go first: they have no marker, so another job can still take their names. */

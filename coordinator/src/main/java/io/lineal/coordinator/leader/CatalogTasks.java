@@ -49,6 +49,7 @@ record CatalogTasks(
     CatalogProgress progress,
     Runnable leadershipCheck,
     Runnable writeSkewCheck,
+    ViewTransactions.Runner viewTransaction,
     boolean isFirstAttempt) {
   private static final long RESULT_BUFFER_BYTES = 1 << 20;
 
@@ -79,15 +80,22 @@ record CatalogTasks(
           checkNotRestored(jobId, update);
         }
         CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
-        new CatalogUpdater(
+        CatalogUpdater updater =
+            new CatalogUpdater(
                 client,
                 store,
                 layout.getCatalogRequestDirectory(),
                 jobId,
                 command.commits(),
-                leadershipCheck)
-            .applyChanges(
-                update.changes(), getProgressDirectory(command), isFirstAttempt, progressListener);
+                leadershipCheck);
+        viewTransaction.runChanges(
+            client,
+            () ->
+                updater.applyChanges(
+                    update.changes(),
+                    getProgressDirectory(command),
+                    isFirstAttempt,
+                    progressListener));
       }
       if (!exportFailures.isEmpty()) {
         throw exportFailures.getFirst();

@@ -28,6 +28,7 @@ final class CommitExecutor {
 
   private final EventLoop events;
   private final TransactionTasks transactionTasks;
+  private final ViewTransactions viewTransactions;
   private final LeaderContext context;
   private final CommitTimeouts timeouts;
   private final CatalogProgress catalogProgress;
@@ -44,10 +45,12 @@ final class CommitExecutor {
       EventLoop events,
       LeaderContext context,
       TransactionTasks transactionTasks,
+      ViewTransactions viewTransactions,
       CommitTimeouts timeouts,
       Runnable leadershipCheck) {
     this.executors = new ServerExecutors(term, 16);
     this.events = events;
+    this.viewTransactions = viewTransactions;
     this.transactionTasks = transactionTasks;
     this.catalogProgress = new CatalogProgress(events::postEvent);
     this.context = context;
@@ -115,6 +118,7 @@ final class CommitExecutor {
             catalogProgress,
             ownershipCheck,
             writeSkewCheck,
+            viewTransactions.createRunner(update, isFirstAttempt),
             isFirstAttempt);
     executeCommitTask(
         "catalog",
@@ -129,6 +133,7 @@ final class CommitExecutor {
   void removeJob(String jobId) {
     catalogRequestIdsByJobId.remove(jobId);
     transactionTasks.removeJob(jobId);
+    viewTransactions.removeJob(jobId);
   }
 
   @Nullable WriteFailure findRecentWriteFailure() {

@@ -126,7 +126,13 @@ public final class Leader implements AutoCloseable {
                     scheduler.getRunningSubmissions().stream().map(JobSubmission::jobId)));
     this.commitExecutor =
         new CommitExecutor(
-            term, events, context, transactionTasks, timeouts, this::checkLeadership);
+            term,
+            events,
+            context,
+            transactionTasks,
+            new ViewTransactions(context, this::isOwnerAlive),
+            timeouts,
+            this::checkLeadership);
     this.redactor =
         new JobRedactor(
             context.store(),

@@ -224,7 +224,8 @@ final class TransactionTasks {
             .toList(),
         scans,
         command.earlierCommits(),
-        jobs);
+        jobs,
+        WriteSkewGuard.selectViews(command));
   }
 
   private static String digestOutputs(Command.RunTransaction command) {

@@ -9,7 +9,8 @@ import io.lineal.core.table.TableRead;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
-import io.lineal.core.table.ViewRead;
+import io.lineal.core.table.ViewAccess;
+import io.lineal.core.table.ViewWrite;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Store;
@@ -44,10 +45,9 @@ final class WriteSkewGuard {
     final long submitTimeMillis;
     final Set<TableRead> reads;
     final List<TableTarget> targets;
-    final List<ViewRead> viewReads;
 
-    /** They follow the job's last transaction, which stands for them. */
-    final List<ViewWrite> viewWrites;
+    /** The writes follow the job's last transaction, which stands for them. */
+    final ViewAccess views;
 
     /** Without their files. Once the heap is short, the reads count as those of whole tables. */
     final SoftReference<List<TableScan>> scans;
@@ -57,12 +57,11 @@ final class WriteSkewGuard {
 
     long endTimeMillis = Long.MAX_VALUE;
 
-    /** Set only for a job with {@link #viewWrites}, which may have failed without applying them. */
+    /** Set only for a job that writes views, which may have failed without applying them. */
     volatile long jobEndTimeMillis = Long.MAX_VALUE;
 
-    Entry(JobSubmission job, List<TableScan> scans, List<TableTarget> targets, boolean isLast) {
-      this.viewReads = job.plan().viewReads();
-      this.viewWrites = isLast ? ViewWrite.listWrites(job.plan()) : List.of();
+    Entry(JobSubmission job, List<TableScan> scans, List<TableTarget> targets, ViewAccess views) {
+      this.views = views;
       this.jobId = job.jobId();
       this.submitTimeMillis = job.submitTimeMillis();
       this.reads = scans.stream().map(TableScan::getRead).collect(Collectors.toSet());
@@ -86,14 +85,9 @@ final class WriteSkewGuard {
     }
 
     @Nullable ViewWrite findChangedView(Entry writer) {
-      return viewReads.isEmpty()
-              || writer.jobEndTimeMillis < submitTimeMillis
-              || writer.jobId.equals(jobId)
+      return writer.jobEndTimeMillis < submitTimeMillis || writer.jobId.equals(jobId)
           ? null
-          : writer.viewWrites.stream()
-              .filter(write -> viewReads.stream().anyMatch(write::changesRead))
-              .findFirst()
-              .orElse(null);
+          : writer.views.findMissedWrite(views);
     }
 
     void markEnded(List<TableCommit> publishedCommits) {
@@ -131,12 +125,15 @@ final class WriteSkewGuard {
   void admitTransaction(Store store, Command.RunTransaction command, List<TableScan> allScans) {
     List<TableScan> scans = allScans.stream().filter(TableScan::hasRead).toList();
     List<TableUpdate> updates = command.updates();
-    if ((scans.isEmpty() && command.job().plan().viewReads().isEmpty()) || updates.isEmpty()) {
+    if ((scans.isEmpty() && command.job().plan().views().reads().isEmpty()) || updates.isEmpty()) {
       return;
     }
-    boolean isLast = command.index() == command.job().listTransactionUris().size() - 1;
     Entry entry =
-        new Entry(command.job(), scans, updates.stream().map(TableUpdate::target).toList(), isLast);
+        new Entry(
+            command.job(),
+            scans,
+            updates.stream().map(TableUpdate::target).toList(),
+            selectViews(command));
     Map<TableUpdate, Predicate<TableScan>> previews = new HashMap<>();
     Predicate<Entry> hasMissedUpdate =
         reader ->
@@ -161,9 +158,9 @@ final class WriteSkewGuard {
   void admitViewWrites(Store store, JobSubmission job) {
     List<TableScan> scans =
         PlanScans.listScans(job.plan()).stream().filter(TableScan::hasRead).toList();
-    Entry entry = new Entry(job, scans, List.of(), true);
-    if (entry.viewWrites.isEmpty()
-        || (scans.isEmpty() && entry.viewReads.isEmpty())
+    Entry entry = new Entry(job, scans, List.of(), job.plan().views());
+    if (entry.views.writes().isEmpty()
+        || (scans.isEmpty() && entry.views.reads().isEmpty())
         || viewWritersByJobId.containsKey(job.jobId())) {
       return;
     }
@@ -176,6 +173,12 @@ final class WriteSkewGuard {
     synchronized (this) {
       entry.markEnded(List.of());
     }
+  }
+
+  static ViewAccess selectViews(Command.RunTransaction command) {
+    ViewAccess views = command.job().plan().views();
+    boolean isLast = command.index() == command.job().listTransactionUris().size() - 1;
+    return isLast ? views : views.removeWrites();
   }
 
   void endJob(String jobId) {
@@ -264,7 +267,7 @@ final class WriteSkewGuard {
       readersByWriter.put(writer, readers);
     }
     entries.add(entry);
-    if (!entry.viewWrites.isEmpty()) {
+    if (!entry.views.writes().isEmpty()) {
       viewWritersByJobId.put(entry.jobId, entry);
     }
     return readersByWriter;

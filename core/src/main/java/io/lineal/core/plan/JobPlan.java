@@ -1,8 +1,7 @@
 package io.lineal.core.plan;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.table.CatalogUpdate;
-import io.lineal.core.table.ViewRead;
+import io.lineal.core.table.ViewAccess;
 import io.lineal.core.table.Volume;
 import java.util.List;
 import java.util.Objects;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param submitTimeMicros the value of CURRENT_TIMESTAMP
  * @param jarUris the archives of user functions, in the store
  * @param volumes the local directories of the job's tables, which are pinned after planning
- * @param viewReads the stored views that the script has read, for the check for write skew
+ * @param views for the check for write skew
  */
 public record JobPlan(
     String sql,
@@ -26,10 +25,10 @@ public record JobPlan(
     @Nullable CatalogUpdate catalogUpdate,
     List<Volume> volumes,
     @Nullable FallbackPlan fallback,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ViewRead> viewReads) {
+    ViewAccess views) {
   public JobPlan {
     volumes = Objects.requireNonNullElse(volumes, List.of());
-    viewReads = Objects.requireNonNullElse(viewReads, List.of());
+    views = Objects.requireNonNullElse(views, ViewAccess.NONE);
   }
 
   /** Describes a job that changes only tables. */
@@ -39,7 +38,7 @@ public record JobPlan(
       Settings settings,
       long submitTimeMicros,
       List<String> jarUris) {
-    this(sql, stages, settings, submitTimeMicros, jarUris, null, List.of(), null, List.of());
+    this(sql, stages, settings, submitTimeMicros, jarUris, null, List.of(), null, ViewAccess.NONE);
   }
 
   public JobPlan withVolumes(List<Volume> newVolumes) {
@@ -52,7 +51,7 @@ public record JobPlan(
         catalogUpdate,
         newVolumes,
         fallback,
-        viewReads);
+        views);
   }
 
   public JobPlan withJarUris(List<String> newJarUris) {
@@ -65,7 +64,7 @@ public record JobPlan(
         catalogUpdate,
         volumes,
         fallback,
-        viewReads);
+        views);
   }
 
   public JobPlan withFallback(@Nullable FallbackPlan newFallback) {
@@ -78,7 +77,7 @@ public record JobPlan(
         catalogUpdate,
         volumes,
         newFallback,
-        viewReads);
+        views);
   }
 
   /** Returns {@link #stages} and those of the fallback, in the order of ids. */

@@ -69,6 +69,16 @@ public final class JobLayout {
     return tableLocation + "/metadata/_lineal-committed";
   }
 
+  /** Has the announcements of the jobs that have read other data, and replace or drop the view. */
+  public static String getViewAnnouncementRoot(String parentUri, String viewUuid) {
+    return parentUri + "/_lineal-views/" + viewUuid;
+  }
+
+  public static String getViewTransactionDirectory(
+      String announcementRoot, String jobId, int attempt) {
+    return announcementRoot + "/transactions/" + checkJobId(jobId) + "-" + attempt;
+  }
+
   /** Returns the start of a generated job id. Ids sort by their submit times. */
   public static String formatJobIdPrefix(Instant submitTime) {
     return DateTimeFormatter.ofPattern("uuuuMMdd-HHmmssSSS-", Locale.ROOT)

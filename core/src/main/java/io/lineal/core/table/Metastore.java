@@ -64,7 +64,7 @@ public interface Metastore {
     /** Notes that a query uses the view. One that the script has defined does not count. */
     void recordRead(String name);
 
-    List<ViewRead> listReads();
+    ViewAccess describeAccess();
 
     /** Creates or replaces a view, or drops it if {@code definition} is null. */
     void setView(String name, @Nullable ViewDefinition definition);

@@ -85,6 +85,9 @@ public interface CatalogClient {
 
   @Nullable ViewMetadata loadView(TableIdentifier identifier);
 
+  /** Returns {@link io.lineal.core.table.ViewRead#announcementRoot}. It sends no request. */
+  @Nullable String findAnnouncementRoot(ViewMetadata view);
+
   /** Replaces {@code base}, or creates the view if that is null. */
   void commitView(
       TableIdentifier identifier,

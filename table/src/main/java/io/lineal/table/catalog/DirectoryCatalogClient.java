@@ -154,6 +154,11 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   @Override
+  public String findAnnouncementRoot(ViewMetadata view) {
+    return JobLayout.getViewAnnouncementRoot(rootUri, view.uuid());
+  }
+
+  @Override
   public Stream<ViewMetadata> streamViewHistory(TableIdentifier identifier) {
     return openView(identifier)
         .streamVersions()

@@ -5,6 +5,7 @@ import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.CreationRecords;
@@ -15,6 +16,7 @@ import io.lineal.table.iceberg.RestClient;
 import io.lineal.table.iceberg.RestClient.Meaning;
 import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.table.iceberg.RestPages;
+import io.lineal.table.iceberg.VendedCredentials;
 import io.lineal.transaction.CreationAttempts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -275,6 +277,19 @@ public final class RestCatalogClient implements CatalogClient {
     return listNames(namespace, "views").stream()
         .filter(name -> !isHiddenView(namespace, name))
         .toList();
+  }
+
+  /** A catalog vends no credentials for the location of a view. */
+  @Override
+  public @Nullable String findAnnouncementRoot(ViewMetadata view) {
+    String location = view.location();
+    boolean isAccessible =
+        location.matches("(file:(//)?)?/[^/].*")
+            || (location.matches("s3[an]?://[^/].*") && !VendedCredentials.isUsedBy(prefixUrl));
+    return isAccessible
+        ? JobLayout.getViewAnnouncementRoot(
+            Uris.resolveUri(Uris.normalizeUri(location), "metadata"), view.uuid())
+        : null;
   }
 
   @Override

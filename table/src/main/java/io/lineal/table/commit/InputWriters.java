@@ -33,9 +33,9 @@ import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transactions of any process that write one table and have read another. Each has an
- * announcement in the table, which its job's cleanup archives. Its snapshot leads to it faster, but
- * a drop or a procedure adds none, and an expiry can remove it.
+ * The transactions of any process that write one table and have read another, or a view. Each has
+ * an announcement in the table, which its job's cleanup archives. Its snapshot leads to it faster,
+ * but a drop or a procedure adds none, and an expiry can remove it.
  */
 public final class InputWriters {
   /**
@@ -47,7 +47,7 @@ public final class InputWriters {
    */
   record Writer(String readSet, Supplier<@Nullable String> uri, boolean isOrdered) {}
 
-  /** Hashes of table locations. They spare a request for each commit to a busy table. */
+  /** Hashes of table locations and views. They spare a request for each commit to a busy table. */
   private static final String READS_PROPERTY = "lineal.read-tables";
 
   /** An archived announcement has the name SEQUENCE_NUMBER-READ_SET-HANDLE_ID. */
@@ -69,7 +69,7 @@ public final class InputWriters {
     this.store = store;
     this.announcedUris =
         selectFiles(store.listObjects(JobLayout.getAnnouncementRoot(read.location())))
-            .flatMap(object -> Stream.ofNullable(readText(object.uri())))
+            .flatMap(object -> Stream.ofNullable(readText(store, object.uri())))
             .toList();
     MetadataCatalog catalog =
         read.catalogUrl() == null
@@ -83,7 +83,7 @@ public final class InputWriters {
 
   /** Returns the properties that lead from a snapshot of {@code target} to its transaction. */
   static Map<String, String> describeReads(TransactionRecord record, TableTarget target) {
-    String hashes = hashReads(record, target);
+    String hashes = hashReads(record, target.location());
     return hashes.isEmpty()
         ? Map.of()
         : Map.of(MarkerProperties.URI_PROPERTY, record.getUri(), READS_PROPERTY, hashes);
@@ -93,7 +93,7 @@ public final class InputWriters {
       TransactionRecord record, TableTarget target, String handleId) {
     return JobLayout.getAnnouncementDirectory(target, record.job().jobId())
         + "/"
-        + hashText(hashReads(record, target))
+        + hashReadSet(record, target.location())
         + SEPARATOR
         + handleId;
   }
@@ -247,23 +247,34 @@ public final class InputWriters {
         : new Archived(
             sequenceNumber,
             getFirstLaterJobId(object),
-            new Writer(parts[1], Suppliers.memoize(() -> readText(object.uri())), false));
+            new Writer(parts[1], Suppliers.memoize(() -> readText(store, object.uri())), false));
   }
 
   private static Stream<Store.ObjectInfo> selectFiles(List<Store.ObjectInfo> objects) {
     return objects.stream().filter(object -> !AtomicFiles.isTemporaryFile(object.uri()));
   }
 
-  private @Nullable String readText(String uri) {
+  static @Nullable String readText(Store store, String uri) {
     byte[] content = store.readObject(uri);
     return content == null ? null : new String(content, StandardCharsets.UTF_8);
   }
 
-  private static String hashReads(TransactionRecord record, TableTarget target) {
-    return record.inputs().stream()
-        .filter(TableScan::hasRead)
-        .map(TableScan::getTableLocation)
-        .filter(location -> !location.equals(target.location()))
+  static String hashReadSet(TransactionRecord record, String excludedLocation) {
+    return hashText(hashReads(record, excludedLocation));
+  }
+
+  /** Returns whether the job has read a view, or another table than {@code excludedLocation}. */
+  static boolean hasOtherReads(TransactionRecord record, String excludedLocation) {
+    return !hashReads(record, excludedLocation).isEmpty();
+  }
+
+  private static String hashReads(TransactionRecord record, String excludedLocation) {
+    return Stream.concat(
+            record.inputs().stream()
+                .filter(TableScan::hasRead)
+                .map(TableScan::getTableLocation)
+                .filter(location -> !location.equals(excludedLocation)),
+            record.views().reads().stream().map(read -> read.version().uuid()))
         .distinct()
         .map(InputWriters::hashText)
         .collect(Collectors.joining(","));

@@ -2,10 +2,10 @@ package io.lineal.table.commit;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.core.table.ViewWrite;
 import io.lineal.storage.Store;
 import io.lineal.table.CommitRequest;
 import io.lineal.table.commit.WriterGraph.Node;
@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +40,12 @@ final class WriteSkewCheck {
   private final Store store;
   private final TransactionRecord record;
   private final List<TableUpdate> updates;
-  private final List<TableTarget> targets;
   private final List<String> announcementUris;
+  private final List<String> viewAnnouncementUris;
   private final Map<TableUpdate, Predicate<TableScan>> previews = new HashMap<>();
 
   /** Has only transactions that have ended. */
-  private final Map<String, List<TableCommit>> commitsByUri = new HashMap<>();
+  private final Map<String, Outcome> outcomesByUri = new HashMap<>();
 
   /** Each handle has its own announcements, because a paused leader may have passed the check. */
   WriteSkewCheck(TransactionContext context, TransactionRecord record, String handleId) {
@@ -53,20 +54,19 @@ final class WriteSkewCheck {
     this.record = record;
     this.updates =
         record.updates().stream().filter(update -> update.target().existedAtSubmit()).toList();
-    this.targets = updates.stream().map(TableUpdate::target).toList();
-    List<TableScan> scans = record.inputs().stream().filter(TableScan::hasRead).toList();
     this.announcementUris =
-        targets.stream()
-            .filter(
-                target ->
-                    scans.stream()
-                        .anyMatch(scan -> !scan.getTableLocation().equals(target.location())))
+        updates.stream()
+            .map(TableUpdate::target)
+            .filter(target -> InputWriters.hasOtherReads(record, target.location()))
             .map(target -> InputWriters.formatAnnouncementUri(record, target, handleId))
             .toList();
+    this.viewAnnouncementUris = ViewWriters.formatAnnouncementUris(record, handleId);
   }
 
   boolean isNeeded() {
-    return !announcementUris.isEmpty();
+    // A job's last commit group is checked for its writes of views, so that it is refused early.
+    return !announcementUris.isEmpty()
+        || (!record.views().writes().isEmpty() && InputWriters.hasOtherReads(record, ""));
   }
 
   /**
@@ -75,14 +75,28 @@ final class WriteSkewCheck {
   void checkTransaction() {
     byte[] content = record.getUri().getBytes(StandardCharsets.UTF_8);
     announcementUris.forEach(uri -> store.putObject(uri, List.of(ByteBuffer.wrap(content))));
+    forEachViewAnnouncement(uri -> store.putObject(uri, List.of(ByteBuffer.wrap(content))));
     // Each round ends a transaction of the cycle, whose files the next round can compare.
     for (List<Node> cycle = findCycle(); !cycle.isEmpty(); cycle = findCycle()) {
       List<Node> unfinished =
-          cycle.stream().filter(node -> !commitsByUri.containsKey(node.uri)).toList();
+          cycle.stream().filter(node -> !outcomesByUri.containsKey(node.uri)).toList();
       if (unfinished.isEmpty()) {
         throw createConflict(cycle);
       }
       finishWriters(unfinished);
+    }
+  }
+
+  /** A catalog can permit the change of a view whose location is not writable. */
+  private void forEachViewAnnouncement(Consumer<String> request) {
+    for (String uri : viewAnnouncementUris) {
+      var _ =
+          WriterGraph.tryRead(
+              true,
+              () -> {
+                request.accept(uri);
+                return uri;
+              });
     }
   }
 
@@ -92,7 +106,8 @@ final class WriteSkewCheck {
     Set<Node> visited = new HashSet<>();
     Deque<Node> path = new ArrayDeque<>();
     for (Node last : graph.listCycleEnds()) {
-      if (last.scans.stream().anyMatch(this::changesScan)
+      if ((record.views().findMissedWrite(last.views) != null
+              || last.scans.stream().anyMatch(this::changesScan))
           && tryExtendPath(graph.root, last, path, visited)) {
         break;
       }
@@ -118,26 +133,33 @@ final class WriteSkewCheck {
   }
 
   private boolean mayHaveMissed(Node reader, Node writer) {
-    List<TableCommit> commits = commitsByUri.computeIfAbsent(writer.uri, this::findCommits);
-    return commits == null
+    Outcome outcome = outcomesByUri.computeIfAbsent(writer.uri, this::findOutcome);
+    return outcome == null
+        || (outcome.isCommitted() && writer.views.findMissedWrite(reader.views) != null)
         || writer.listChangedInputs(reader).stream()
-            .anyMatch(input -> ReadValidator.hasMissedCommit(store, reader.scans, input, commits));
+            .anyMatch(
+                input ->
+                    ReadValidator.hasMissedCommit(store, reader.scans, input, outcome.commits()));
   }
 
   /** Returns null while the transaction is unfinished. */
-  private @Nullable List<TableCommit> findCommits(String transactionUri) {
-    Outcome outcome = new TransactionDirectory(store, transactionUri).findOutcome();
-    return outcome == null ? null : outcome.commits();
+  private @Nullable Outcome findOutcome(String transactionUri) {
+    return new TransactionDirectory(store, transactionUri).findOutcome();
   }
 
   private LinealException createConflict(List<Node> cycle) {
     Node writer = cycle.getFirst();
+    List<TableTarget> allTargets = record.updates().stream().map(TableUpdate::target).toList();
+    ViewWrite view = writer.views.findMissedWrite(record.views());
+    if (view != null) {
+      return ReadValidator.createSkewConflict(allTargets, writer.jobId, "view " + view.name());
+    }
     TableTarget input =
         writer.targets.stream()
             .filter(target -> record.inputs().stream().anyMatch(scan -> scan.isChangedBy(target)))
             .findFirst()
             .orElseThrow();
-    return ReadValidator.createSkewConflict(targets, writer.jobId, input);
+    return ReadValidator.createSkewConflict(allTargets, writer.jobId, input);
   }
 
   private boolean changesScan(TableScan scan) {
@@ -164,11 +186,14 @@ final class WriteSkewCheck {
       if (writers.stream().anyMatch(other -> other.id.compareTo(record.getId()) < 0)) {
         // Each may have found the others, so the later jobs withdraw until their next attempts.
         store.deleteObjects(announcementUris);
+        forEachViewAnnouncement(uri -> store.deleteObjects(List.of(uri)));
       }
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE,
-          "Job %s is committing to a table that this job has read".formatted(first.jobId));
+          "Job %s is committing to a table or a view that this job has read"
+              .formatted(first.jobId));
     }
-    commitsByUri.put(first.uri, Objects.requireNonNullElse(findCommits(first.uri), List.of()));
+    outcomesByUri.put(
+        first.uri, Objects.requireNonNullElse(findOutcome(first.uri), Outcome.ABORTED));
   }
 }

@@ -5,12 +5,15 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.core.table.ViewAccess;
+import io.lineal.core.table.ViewRead;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.SharedLoads;
 import io.lineal.table.commit.InputWriters.Writer;
 import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
+import io.lineal.transaction.ViewTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,11 +25,13 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The transactions that may have to follow one transaction, the root, in a serial order: the later
- * writers of its inputs, those of their inputs, and so on. It knows tables and branches, not files.
+ * writers of its inputs, those of their inputs, and so on. It knows views, tables and branches, not
+ * files.
  */
 final class WriterGraph {
   /** One transaction. Its scans lack their files. */
@@ -40,16 +45,18 @@ final class WriterGraph {
     /** The commit to a table checks the reads of that table, so these omit them. */
     final List<TableScan> otherScans;
 
+    final ViewAccess views;
+
     /** The transactions that may have read a table before this one wrote it. */
     final Set<Node> readers = new LinkedHashSet<>();
 
-    private Node(TransactionRecord record) {
+    private Node(TransactionRecord record, List<TableScan> inputs, ViewAccess views) {
+      this.views = views;
       uri = record.getUri();
       id = record.getId();
       jobId = record.job().jobId();
       targets = record.updates().stream().map(TableUpdate::target).toList();
-      scans =
-          record.inputs().stream().filter(TableScan::hasRead).map(TableScan::removeFiles).toList();
+      scans = inputs.stream().filter(TableScan::hasRead).map(TableScan::removeFiles).toList();
       otherScans =
           scans.stream()
               .filter(scan -> targets.stream().noneMatch(scan.getRead()::isValidatedBy))
@@ -62,6 +69,11 @@ final class WriterGraph {
           .toList();
     }
 
+    private boolean writesView(ViewRead read) {
+      return views.writes().stream()
+          .anyMatch(write -> write.base().uuid().equals(read.version().uuid()));
+    }
+
     private boolean writesTable(TableScan scan) {
       return targets.stream().anyMatch(target -> target.location().equals(scan.getTableLocation()));
     }
@@ -72,11 +84,12 @@ final class WriterGraph {
   final Node root;
   private final Store store;
   private final SharedLoads<Optional<InputWriters>> tables = new SharedLoads<>();
+  private final SharedLoads<Optional<ViewWriters>> viewWriters = new SharedLoads<>();
   private final SharedLoads<Optional<Node>> nodes = new SharedLoads<>();
 
   WriterGraph(Store store, TransactionRecord record) {
     this.store = store;
-    this.root = new Node(record);
+    this.root = new Node(record, record.inputs(), record.views());
   }
 
   /**
@@ -121,7 +134,7 @@ final class WriterGraph {
 
   /** The times decide where the table cannot, as for a drop, a procedure or an expired write. */
   private boolean mayFollow(Node writer, boolean isOrdered, Node reader) {
-    boolean isChanged = false;
+    boolean isChanged = writer.views.findMissedWrite(reader.views) != null;
     for (TableTarget target : writer.targets) {
       for (TableScan scan : reader.otherScans) {
         if (scan.isChangedBy(target)) {
@@ -180,7 +193,8 @@ final class WriterGraph {
   }
 
   private boolean hasReadTarget(Node node) {
-    return node.scans.stream().anyMatch(root::writesTable);
+    return node.scans.stream().anyMatch(root::writesTable)
+        || node.views.reads().stream().anyMatch(root::writesView);
   }
 
   private List<Writer> listWriters(Node reader, List<TableScan> scans, boolean includesAll) {
@@ -200,13 +214,32 @@ final class WriterGraph {
                                     ? table.listAllWriters(scan, reader.jobId)
                                     : table.listLaterWriters(scan, reader.jobId)))
                 .orElse(List.of());
-    return mapConcurrently(scans, listing).stream().flatMap(List::stream).toList();
+    return Stream.concat(
+            mapConcurrently(scans, listing).stream(),
+            mapConcurrently(
+                reader.views.reads(), read -> listViewWriters(read, isDirect, includesAll))
+                .stream())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<Writer> listViewWriters(ViewRead read, boolean isDirect, boolean includesAll) {
+    String uri = read.announcementRoot();
+    return uri == null
+        ? List.of()
+        : viewWriters
+            .loadOnce(uri, () -> tryRead(isDirect, () -> new ViewWriters(store, uri)))
+            .map(view -> view.listWriters(includesAll ? 0 : read.version().versionId()))
+            .orElse(List.of());
   }
 
   /** A request to a file is fast, and a hung one would keep the carrier of a virtual thread. */
   private <T, R> List<R> mapConcurrently(List<T> values, Function<T, R> function) {
-    return root.otherScans.stream()
-            .anyMatch(scan -> scan.getTableLocation().startsWith(Uris.FILE_PREFIX))
+    return Stream.concat(
+                root.otherScans.stream().map(TableScan::getTableLocation),
+                root.views.reads().stream()
+                    .flatMap(read -> Stream.ofNullable(read.announcementRoot())))
+            .anyMatch(uri -> uri.startsWith(Uris.FILE_PREFIX))
         ? values.stream().map(function).toList()
         : values.stream()
             .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, function))
@@ -221,8 +254,20 @@ final class WriterGraph {
                     uri,
                     () ->
                         tryRead(isDirect, new TransactionDirectory(store, uri)::findRecord)
-                            .map(Node::new)))
+                            .map(record -> createNode(record, isDirect))))
         .filter(node -> !node.jobId.equals(root.jobId));
+  }
+
+  /** Only a {@link ViewTransaction} changes views. Its filters are in the job's other records. */
+  private Node createNode(TransactionRecord record, boolean isDirect) {
+    if (!record.updates().isEmpty()) {
+      return new Node(record, record.inputs(), record.views().removeWrites());
+    }
+    TransactionDirectory first =
+        new TransactionDirectory(store, record.job().transactionUris().getFirst());
+    TransactionRecord source =
+        record.index() == 0 ? record : tryRead(isDirect, first::findRecord).orElse(record);
+    return new Node(record, source.inputs(), record.views());
   }
 
   /**

@@ -54,6 +54,10 @@ public final class VendedCredentials implements DelegatedAccess.Source {
     }
   }
 
+  public static boolean isUsedBy(String catalogUrl) {
+    return RestClient.AUTHENTICATOR.usesVendedCredentials(catalogUrl);
+  }
+
   public static void registerTarget(TableTarget target) {
     registerTable(target.catalogUrl(), target.location(), target.dataLocation());
   }
@@ -65,9 +69,7 @@ public final class VendedCredentials implements DelegatedAccess.Source {
 
   private static void registerTable(
       @Nullable String tableUrl, String location, @Nullable String dataLocation) {
-    if (tableUrl == null
-        || !RestClient.AUTHENTICATOR.usesVendedCredentials(tableUrl)
-        || !isInS3(location)) {
+    if (tableUrl == null || !isUsedBy(tableUrl) || !isInS3(location)) {
       return;
     }
     String uri = Uris.normalizeUri(location);
