@@ -5,5 +5,5 @@
 - **Cause.** The mask keeps every name, and a checkpoint did not store where its names came from.
 - **Fix.** The translation of `transpose` uses only positional names, also for its input, which may be a pivot. The step `name_by_values` takes the values as strings, and records them as literal names. A cache's layout keeps its literal names. The mask covers the value of `SET`.
 - **Consequence.** Under `redact=true` the transposed columns are `_c1` and so on, like those of a pivot.
-- **Open.** An export's options stay in its staging table's property, transaction record and logged target. The publication reads them from there after the commit, and a table's version is immutable, so removing them needs another format. `RedactionTest.exportLeavesNoOption` is expected to fail.
+- **The same mistake.** [An export kept its options](redaction-kept-export-options.md).
 - **Tests.** `test_roles.py` and `LiteralMaskTest`.

@@ -11,6 +11,7 @@ After a restore on S3 every file had the time of its copy, so a failed job's exp
 
 - A part of the record is written only if the transaction was undecided after its listing. The record is the union of its parts, so a paused leader adds no later file, and a next leader that decides adds those of the outage.
 - An earlier export of the same staging table can reveal its files after the decision. Each publisher therefore first writes a start marker with the ID of its file names. The snapshot's parent, which the earlier fix used, names only one of them.
+- If a publisher dies between `_SUCCESS` and its marker, a consumer can add a file. An export that has all of its files and `_SUCCESS` then counts as published, instead of failing its job.
 - A job that 0.4.0 has decided has no record, and still compares times.
 
 | Option | Result |

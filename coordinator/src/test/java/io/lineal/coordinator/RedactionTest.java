@@ -15,7 +15,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class RedactionTest {
@@ -158,20 +157,18 @@ class RedactionTest {
     waitUntil("the log is truncated", () -> listFilesWithSecret().isEmpty());
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.STRAY_FILES,
-      trigger = "A redacted job exports files with `OPTIONS`, such as `nullValue`",
-      effect =
-          "The values stay in the export's staging directory, and in the job log until its next truncation. No status shows them")
-  @ExpectedToFail(
-      value = "The options are a property of the staging table, whose versions are immutable",
-      withExceptions = AssertionError.class)
-  void exportLeavesNoOption() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(nullValue 'secret', emptyValue 'secret', sep 'secret', header true) SELECT 1 a",
+        "(nullValue 'secret', emptyValue 'secret', header true) SELECT id FROM range(0)",
+        "(sep 'secret') SELECT id FROM range(0)"
+      })
+  void exportLeavesNoOption(String optionsAndQuery) {
     JobStatus job =
         runScript(
-            "INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS (nullValue 'secret') SELECT 1 a"
-                .formatted(cluster.getUri("export")),
+            "INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS %s"
+                .formatted(cluster.getUri("export"), optionsAndQuery),
             true);
 
     assertThat(client.redactJob(job.jobId()).state()).isEqualTo(JobState.SUCCEEDED);

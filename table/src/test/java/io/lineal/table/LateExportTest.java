@@ -61,6 +61,33 @@ class LateExportTest {
     assertThat(readRows()).containsExactly("10");
   }
 
+  /** The publisher dies between _SUCCESS and its marker. */
+  @ParameterizedTest
+  @CsvSource({"true, read.csv", "false, read.csv", "true, done/read.csv"})
+  void revealedExportIsPublishedDespiteAFileOfItsConsumer(boolean isLocal, String name) {
+    selectStore(isLocal);
+    writeFile("old.csv", "1");
+    TableTarget target = commitExport(10);
+    Store interrupted =
+        new TestWarehouse(store, uri)
+            .interceptRequests(
+                argument -> {
+                  if (argument.contains("/_published/")
+                      && store.findObject(uri + "/_SUCCESS") != null) {
+                    throw new Kill();
+                  }
+                })
+            .store;
+    assertThatThrownBy(new ExportPublisher(interrupted, target)::publishExport)
+        .isInstanceOf(Kill.class);
+    writeFile(name, "9");
+
+    publishLate(target);
+
+    assertThat(readRows()).containsExactlyInAnyOrder("10", "9");
+    assertThat(new ExportDirectory(store, uri).isPublished(1)).isTrue();
+  }
+
   /** The first export reveals its files after the decisions of two later ones. */
   @Test
   void filesOfAnOvertakenExportAreReplaced() {

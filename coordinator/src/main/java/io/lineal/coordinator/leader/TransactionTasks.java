@@ -221,6 +221,7 @@ final class TransactionTasks {
                 update ->
                     BatchManifests.concatenateManifests(
                         getJobStore(job), job.jobId(), update, manifestPrefetcher))
+            .map(TableUpdate::removeExportOptions)
             .toList(),
         scans,
         command.earlierCommits(),

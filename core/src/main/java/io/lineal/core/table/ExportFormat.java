@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param codec a value of {@code write.parquet.compression-codec}; for text {@code gzip} or {@code
  *     uncompressed}
- * @param csv null for other formats
+ * @param csv null for other formats, and see {@link #removeCsvOptions}
  * @param isAtomic false if the user accepts that readers can see a part of the files
  * @param partitionNames name the directories. The table's last columns have their values as strings
  * @param maxFileRowCount no limit unless it is positive
@@ -70,6 +70,31 @@ public record ExportFormat(
 
   public Map<String, String> createProperties() {
     return Map.of(PROPERTY, Serialization.JSON.valueToTree(this).toString());
+  }
+
+  /**
+   * Returns the format without the options that only tasks need, which are literals of the script.
+   *
+   * @param headerNames the columns if the publisher writes a file without rows, and otherwise none
+   */
+  public ExportFormat removeCsvOptions(List<String> headerNames) {
+    Csv headerOptions =
+        csv == null || !csv.hasHeader() || headerNames.isEmpty()
+            ? null
+            : new Csv(
+                true,
+                csv.delimiter(),
+                csv.quote(),
+                csv.escape(),
+                csv.quotesAll(),
+                "",
+                headerNames.stream().anyMatch(name -> name.trim().isEmpty())
+                    ? csv.emptyValue()
+                    : "",
+                csv.trimsStart(),
+                csv.trimsEnd());
+    return new ExportFormat(
+        format, codec, headerOptions, isAtomic, mode, partitionNames, maxFileRowCount);
   }
 
   public boolean isGzipText() {

@@ -5,6 +5,7 @@ import io.lineal.core.type.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,31 @@ public record TableLayout(
         newOrder,
         fileOptions,
         newProperties,
+        ignoredProperties,
+        specJson);
+  }
+
+  /** See {@link ExportFormat#removeCsvOptions}. {@code keepsHeader} is for an empty export. */
+  public TableLayout removeExportOptions(boolean keepsHeader) {
+    ExportFormat format = ExportFormat.findFormat(newProperties);
+    if (format == null || format.csv() == null) {
+      return this;
+    }
+    List<String> headerNames =
+        keepsHeader && partitionFields.isEmpty()
+            ? schema.stream().map(Field::name).toList()
+            : List.of();
+    Map<String, String> properties = new TreeMap<>(newProperties);
+    properties.putAll(format.removeCsvOptions(headerNames).createProperties());
+    return new TableLayout(
+        schema,
+        fieldIds,
+        declarations,
+        requiredPaths,
+        partitionFields,
+        order,
+        fileOptions,
+        properties,
         ignoredProperties,
         specJson);
   }

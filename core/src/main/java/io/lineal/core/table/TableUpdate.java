@@ -10,6 +10,17 @@ public sealed interface TableUpdate {
 
   TableTarget target();
 
+  /** Returns what a transaction may store, which no redaction can remove from a table's version. */
+  default TableUpdate removeExportOptions() {
+    return this instanceof DataChange(var target, var files, var attemptIds, var isRefuted)
+        ? new DataChange(
+            target.withLayout(target.layout().removeExportOptions(files.manifests().isEmpty())),
+            files,
+            attemptIds,
+            isRefuted)
+        : this;
+  }
+
   /**
    * Adds a snapshot.
    *

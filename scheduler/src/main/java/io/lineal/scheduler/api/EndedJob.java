@@ -57,7 +57,10 @@ public record EndedJob(
         rootUri,
         "",
         resultFiles.stream().limit(1).toList(),
-        targets.stream().map(target -> target.withClearedPartitions(List.of())).toList(),
+        targets.stream()
+            .map(target -> target.withClearedPartitions(List.of()))
+            .map(target -> target.withLayout(target.layout().removeExportOptions(false)))
+            .toList(),
         commits,
         transactionUris);
   }

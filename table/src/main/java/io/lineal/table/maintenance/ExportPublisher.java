@@ -148,7 +148,7 @@ public final class ExportPublisher {
     List<String> records = deletions.listRecords();
     if (!records.isEmpty() && store.findObject(successUri) == null) {
       TableMetadata table = loadTable();
-      if (isPublished(table) && hasAllFiles(table)) {
+      if (isPublished(table) && hasAllFiles(new ExportedFiles(store, table).listFiles())) {
         var _ = tryWriteSuccess(table);
       }
     }
@@ -156,14 +156,13 @@ public final class ExportPublisher {
   }
 
   /** A consumer may have moved the export away. */
-  private boolean hasAllFiles(TableMetadata table) {
+  private boolean hasAllFiles(List<ExportedFiles.File> files) {
     Set<String> uris =
-        store.listObjects(destination.uri()).stream()
-            .map(Store.ObjectInfo::uri)
+        files.stream()
+            .map(file -> destination.uri() + "/" + file.relativePath())
             .collect(Collectors.toSet());
-    return new ExportedFiles(store, table)
-        .listFiles().stream()
-            .allMatch(file -> uris.contains(destination.uri() + "/" + file.relativePath()));
+    return destination.streamObjects().filter(object -> uris.contains(object.uri())).count()
+        == uris.size();
   }
 
   private void deleteStagedFiles(TableMetadata table) {
@@ -189,6 +188,25 @@ public final class ExportPublisher {
 
   /** Returns false if another publisher has finished, or a later export was committed. */
   private boolean tryPublish(TableMetadata table) {
+    try {
+      return tryReplaceDirectory(table);
+    } catch (LinealException e) {
+      // A publisher has died before its marker, and a consumer of the export has added an entry.
+      if ((e.getCode() == ErrorCode.COMMIT_CONFLICT || e.getCode() == ErrorCode.INVALID_ARGUMENT)
+          && isRevealed(table)) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
+  /** The first file follows the deletion of the earlier _SUCCESS, and of the replaced files. */
+  private boolean isRevealed(TableMetadata table) {
+    List<ExportedFiles.File> files = new ExportedFiles(store, table).listFiles();
+    return !files.isEmpty() && hasAllFiles(files) && store.findObject(successUri) != null;
+  }
+
+  private boolean tryReplaceDirectory(TableMetadata table) {
     ExportedFiles export = new ExportedFiles(store, table);
     List<ExportedFiles.File> files = export.listFiles();
     ExportFormat format = export.getFormat();
