@@ -134,12 +134,7 @@ class DecidedExportTest {
 
   @Test
   void clusterPublishesTheExportOfItsLostLog() throws InterruptedException {
-    Coordinator leader = cluster.startLeader(store);
-    cluster.startWorker(cluster.createStore(), leader);
-    store.crashAfterWriteTo("/outcome.json");
-    leader.getJobService().submitJob(fixture.createRequest(sql, null));
-    TestCluster.waitUntil("the leader crashes", store::hasCrashed);
-    leader.close();
+    var _ = crashLeader("/outcome.json");
     fixture.deleteDirectory("state");
 
     Coordinator successor = cluster.startLeader(cluster.createStore());
@@ -205,12 +200,7 @@ class DecidedExportTest {
 
   @Test
   void nextLeaderKeepsFilesThatFollowTheDecision() throws InterruptedException {
-    Coordinator leader = cluster.startLeader(store);
-    cluster.startWorker(cluster.createStore(), leader);
-    store.crashAfterWriteTo(ATTEMPT_URI_PART);
-    String jobId = leader.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
-    TestCluster.waitUntil("the leader crashes", store::hasCrashed);
-    leader.close();
+    String jobId = crashLeader(ATTEMPT_URI_PART);
     writeFile();
 
     Coordinator successor = cluster.startLeader(cluster.createStore());
@@ -226,12 +216,7 @@ class DecidedExportTest {
   /** The first leader has recorded the directory, and dies before its decision. */
   @Test
   void nextLeaderReplacesFilesThatPrecedeTheDecision() throws InterruptedException {
-    Coordinator leader = cluster.startLeader(store);
-    cluster.startWorker(cluster.createStore(), leader);
-    store.crashAfterWriteTo(RECORD_URI_PART);
-    String jobId = leader.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
-    TestCluster.waitUntil("the leader crashes", store::hasCrashed);
-    leader.close();
+    String jobId = crashLeader(RECORD_URI_PART);
     writeFile();
 
     Coordinator successor = cluster.startLeader(cluster.createStore());
@@ -306,6 +291,19 @@ class DecidedExportTest {
         .asStore()
         .putObject(
             cluster.getUri("archive/other.csv"), List.of(StandardCharsets.UTF_8.encode("9")));
+  }
+
+  /**
+   * Runs the script until the first write to a URI with {@code uriPart}, and returns its job id.
+   */
+  private String crashLeader(String uriPart) throws InterruptedException {
+    Coordinator leader = cluster.startLeader(store);
+    cluster.startWorker(cluster.createStore(), leader);
+    store.crashAfterWriteTo(uriPart);
+    String jobId = leader.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
+    TestCluster.waitUntil("the leader crashes", store::hasCrashed);
+    leader.close();
+    return jobId;
   }
 
   private JobService startCluster() throws InterruptedException {

@@ -47,6 +47,10 @@ public record TableLayout(
   }
 
   public TableLayout withOrder(WriteOrder newOrder) {
+    return copyLayout(newOrder, newProperties);
+  }
+
+  private TableLayout copyLayout(WriteOrder newOrder, Map<String, String> properties) {
     return new TableLayout(
         schema,
         fieldIds,
@@ -55,7 +59,7 @@ public record TableLayout(
         partitionFields,
         newOrder,
         fileOptions,
-        newProperties,
+        properties,
         ignoredProperties,
         specJson);
   }
@@ -72,17 +76,7 @@ public record TableLayout(
             : List.of();
     Map<String, String> properties = new TreeMap<>(newProperties);
     properties.putAll(format.removeCsvOptions(headerNames).createProperties());
-    return new TableLayout(
-        schema,
-        fieldIds,
-        declarations,
-        requiredPaths,
-        partitionFields,
-        order,
-        fileOptions,
-        properties,
-        ignoredProperties,
-        specJson);
+    return copyLayout(order, properties);
   }
 
   /** Returns the columns that a data file has. An export's partition values are only in paths. */
