@@ -96,10 +96,10 @@ public final class IcebergCatalog implements TableCatalog {
   public void prepareDecision(TransactionRecord record, BooleanSupplier isDecided) {
     for (TableUpdate update : record.updates()) {
       TableTarget target = update.target();
-      if (update instanceof TableUpdate.DataChange change
-          && ExportDirectory.isExport(store, target)
-          && ExportFormat.findFormat(target.layout().newProperties())
-              instanceof ExportFormat format) {
+      ExportFormat format = ExportFormat.findFormat(target.layout().newProperties());
+      if (format != null
+          && update instanceof TableUpdate.DataChange change
+          && ExportDirectory.isExport(store, target)) {
         ExportDirectory destination = new ExportDirectory(store, target.name());
         ExportPaths.checkDirectoryNames(destination, format, change.files());
         if (format.mode() != ExportFormat.Mode.APPEND) {

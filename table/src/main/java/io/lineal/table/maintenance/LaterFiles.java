@@ -30,7 +30,8 @@ final class LaterFiles {
     this.table = table;
     this.export = export;
     // Releases up to 0.4.0 write no start marker.
-    if (table.currentSnapshot().parentId() instanceof Long parentId) {
+    Long parentId = table.currentSnapshot().parentId();
+    if (parentId != null) {
       startedExportIds.add(ExportPaths.formatExportId(parentId));
     }
   }
