@@ -8,6 +8,6 @@ No script; a lead from a model that tested user functions, reproduced in a unit 
   Sorting the overloads by width was rejected: the string `'5000000000'` would then select `int` and fail.
 - **Decimals.** A model that tested the connectors showed that `f(sum(amount))` selected `double` beside `BigDecimal`, and lost digits (`connector-2-decimal-argument-selects-double-overload`):
   a type with over 20 integer digits counted as narrowing. A decimal now always prefers a decimal. A fraction also selected `long` beside `BigDecimal` or `float`, and no longer does.
-- **Cost.** Such calls change their method. A decimal value beyond `DECIMAL(38,18)` then fails, or is rounded to 18 digits, as without the second overload.
+- **Cost.** Such calls change their method. A fraction is then rounded to 18 digits, as without the second overload.
 - **Tests.** `UserFunctionTest.widensAnIntegerToTheNarrowestOverload`, `selectsAnOverloadThatKeepsTheDigits`.
-- **Open.** A model that checked the fix reported that failure as a regression (`recheck-262`). The fix stays, because lost digits are worse. `passesADecimalWithOver20IntegerDigits` is expected to fail.
+- **A regression,** found by a model that checked the fix (`recheck-262`): a value with over 20 integer digits overflowed in the cast to `DECIMAL(38,18)`. Such an argument now keeps its type, and the Java value gets the scale 18, so a call that worked receives the same object. Passing the argument's own scale was rejected, because `toString` and `equals` would change. Test: `passesADecimalWithOver20IntegerDigits`.

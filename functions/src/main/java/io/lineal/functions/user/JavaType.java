@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param conversion converts a value of {@link JavaValues} to the declared Java class
  */
 record JavaType(DataType sqlType, UnaryOperator<Object> conversion) {
+  private static final int DECIMAL_SCALE = 18;
+
   private static final Map<Class<?>, JavaType> TYPES =
       Map.ofEntries(
           Map.entry(Boolean.class, createUnconverted(DataType.BOOLEAN)),
@@ -35,7 +37,11 @@ record JavaType(DataType sqlType, UnaryOperator<Object> conversion) {
           Map.entry(
               Float.class, new JavaType(DataType.FLOAT, value -> ((Double) value).floatValue())),
           Map.entry(Double.class, createUnconverted(DataType.DOUBLE)),
-          Map.entry(BigDecimal.class, createUnconverted(DataType.createDecimal(38, 18))),
+          Map.entry(
+              BigDecimal.class,
+              new JavaType(
+                  DataType.createDecimal(38, DECIMAL_SCALE),
+                  value -> ((BigDecimal) value).setScale(DECIMAL_SCALE))),
           Map.entry(String.class, createUnconverted(DataType.STRING)),
           Map.entry(byte[].class, createUnconverted(DataType.BINARY)),
           Map.entry(LocalDate.class, createUnconverted(DataType.DATE)),
@@ -59,6 +65,23 @@ record JavaType(DataType sqlType, UnaryOperator<Object> conversion) {
     return type instanceof Class<?> javaClass
         ? TYPES.get(MethodType.methodType(javaClass).wrap().returnType())
         : null;
+  }
+
+  /** A decimal with more integer digits than its parameter keeps its type, so every value fits. */
+  static DataType widenParameter(DataType parameter, DataType argument) {
+    if (parameter.kind() != argument.kind()) {
+      return parameter;
+    }
+    return switch (parameter.kind()) {
+      case ARRAY ->
+          DataType.createArray(
+              widenParameter(parameter.getElementType(), argument.getElementType()));
+      case DECIMAL ->
+          argument.precision() - argument.scale() > parameter.precision() - parameter.scale()
+              ? argument
+              : parameter;
+      default -> parameter;
+    };
   }
 
   @Nullable Object convertArgument(@Nullable Object value) {

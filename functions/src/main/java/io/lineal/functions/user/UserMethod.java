@@ -2,7 +2,9 @@ package io.lineal.functions.user;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.task.Cancellation;
+import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;
 import io.lineal.functions.catalog.FunctionProperties;
 import io.lineal.functions.catalog.Overload;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A validated {@link UserFunction} method. */
@@ -54,11 +57,27 @@ record UserMethod(Method method, List<JavaType> parameterTypes, JavaType resultT
             .map(type -> type.sqlType().toString())
             .collect(Collectors.joining(", "));
     Overload overload =
-        family.define(
-            name + "(" + parameters + ") -> " + userMethod.resultType().sqlType(),
-            FunctionProperties.createFallible(annotation.determinism()));
+        family
+            .define(
+                name + "(" + parameters + ") -> " + userMethod.resultType().sqlType(),
+                FunctionProperties.createFallible(annotation.determinism()))
+            .resolveWith(userMethod::bindArguments);
     (annotation.acceptsNulls() ? overload.acceptNulls() : overload)
         .implementKernel(Kernels.computeObject(userMethod::invokeMethod));
+  }
+
+  private @Nullable Binding bindArguments(List<Expression> arguments) {
+    if (arguments.size() != parameterTypes.size()) {
+      return null;
+    }
+    return new Binding(
+        IntStream.range(0, arguments.size())
+            .mapToObj(
+                i ->
+                    JavaType.widenParameter(
+                        parameterTypes.get(i).sqlType(), arguments.get(i).type()))
+            .toList(),
+        resultType.sqlType());
   }
 
   private @Nullable Object invokeMethod(Arguments row) {

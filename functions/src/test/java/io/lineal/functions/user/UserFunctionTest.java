@@ -15,7 +15,6 @@ import io.lineal.core.plan.Expression;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;
 import io.lineal.functions.ScalarEvaluator;
-import io.lineal.testsupport.KnownIssue;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -34,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compiles real jars, whose classes are not on the test's class path. */
 class UserFunctionTest {
@@ -114,24 +112,22 @@ class UserFunctionTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A decimal with over 20 integer digits is passed to a user function that has overloads for `BigDecimal` and `double`",
-      effect = "`ARITHMETIC_OVERFLOW`. Cast it to `DOUBLE`")
-  @ExpectedToFail(
-      value = "A BigDecimal parameter is a DECIMAL(38,18)",
-      withExceptions = LinealException.class)
   void passesADecimalWithOver20IntegerDigits() throws IOException {
     Functions functions =
         loadMethods(
             """
-        @UserFunction public static String f(BigDecimal x) { return "decimal"; }
+        @UserFunction public static String f(BigDecimal x) { return x.toPlainString(); }
         @UserFunction public static String f(double x) { return "double"; }
+        @UserFunction public static String g(List<BigDecimal> x) { return f(x.getFirst()); }
         """);
 
-    assertThat(evaluateCall(functions, "f(CAST('1e21' AS DECIMAL(38,0)))"))
-        .isIn("decimal", "double");
+    for (String call : List.of("f(%s)", "g(array(%s))")) {
+      for (String digits : List.of("7", "-" + "9".repeat(36))) {
+        String argument = "CAST('%s.25' AS DECIMAL(38,2))".formatted(digits);
+        assertThat(evaluateCall(functions, call.formatted(argument)))
+            .isEqualTo(digits + ".25" + "0".repeat(16));
+      }
+    }
   }
 
   @Test
