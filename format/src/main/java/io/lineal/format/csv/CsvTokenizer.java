@@ -5,6 +5,7 @@ import io.lineal.core.table.CsvDialect;
 import io.lineal.format.text.ByteSearch;
 import io.lineal.format.text.TextInput;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -29,6 +30,9 @@ final class CsvTokenizer {
 
   /** The heap of a short String, and of the references to it. */
   private static final int CELL_BYTES = 64;
+
+  /** The JDK decodes this many bytes without a large allocation. */
+  private static final int CHUNK_BYTES = (int) (Heap.LARGE_BYTES / 4);
 
   private final CsvDialect dialect;
   private final boolean trimsTabs;
@@ -206,13 +210,32 @@ final class CsvTokenizer {
 
   String decodeText(byte[] bytes, int field) {
     byte[] value = decodeField(bytes, field);
-    // The JDK copies ASCII once, and decodes other text through buffers of UTF-16.
-    long byteCount = 4L * value.length;
-    if (byteCount >= Heap.LARGE_BYTES
-        && IntStream.range(0, value.length).allMatch(i -> value[i] >= 0)) {
-      byteCount = value.length;
+    // The JDK copies ASCII once, and decodes other text through buffers of four times its size.
+    return value.length <= CHUNK_BYTES
+            || IntStream.range(0, value.length).allMatch(i -> value[i] >= 0)
+        ? Heap.allocateObject(value.length, () -> new String(value, StandardCharsets.UTF_8))
+        : decodeInChunks(value);
+  }
+
+  private static String decodeInChunks(byte[] value) {
+    List<String> chunks = new ArrayList<>();
+    long charCount = 0;
+    boolean isLatin1 = true;
+    for (int start = 0; start < value.length; ) {
+      int end = start + Math.min(CHUNK_BYTES, value.length - start);
+      // A character has at most three continuation bytes.
+      for (int i = 0; i < 3 && end < value.length && (value[end] & 0xC0) == 0x80; i++) {
+        end++;
+      }
+      Heap.checkAvailableBytes("A long CSV value", Heap.LARGE_BYTES);
+      String chunk = new String(value, start, end - start, StandardCharsets.UTF_8);
+      chunks.add(chunk);
+      charCount += chunk.length();
+      isLatin1 = isLatin1 && chunk.chars().allMatch(character -> character <= 0xFF);
+      start = end;
     }
-    return Heap.allocateObject(byteCount, () -> new String(value, StandardCharsets.UTF_8));
+    return Heap.allocateObject(
+        "A long CSV value", (isLatin1 ? 1 : 2) * charCount, () -> String.join("", chunks));
   }
 
   /** Returns the results of {@code decoder} for the field indexes 0 to {@code count} - 1. */

@@ -70,6 +70,14 @@ class LargeInputHeapTest {
         .isEqualTo(Long.toString(25 << 20));
   }
 
+  @Test
+  void readsALongNonAsciiLineInOneSlot() throws IOException {
+    Files.writeString(directory.resolve("0.csv"), "1,x" + "xя".repeat(8 << 20));
+    assertThat(sumFieldLengths(1).getCheckedOutput().lines())
+        .last()
+        .isEqualTo(Long.toString((16 << 20) + 1));
+  }
+
   @KnownIssue(
       category = KnownIssue.Category.FAILURE,
       trigger =
