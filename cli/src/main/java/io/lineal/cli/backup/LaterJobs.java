@@ -101,7 +101,7 @@ final class LaterJobs {
     JobTable jobs = OpenCommits.replayLog(store, stateUri);
     Set<String> jobIds = new HashSet<>();
     for (DurableJob job : jobs.getRunningJobs()) {
-      String markerUri = PendingJobMarkers.findUri(job.getSubmission());
+      String markerUri = job.getSubmission().findBackupMarkerUri();
       if (markerUri != null && restored.containsFile(markerUri)) {
         jobIds.add(job.getId());
       }
@@ -135,7 +135,7 @@ final class LaterJobs {
     // Running an ended job could replace the rows of a later one, or append those of its own rerun.
     Set<String> staleIds = new HashSet<>();
     for (DurableJob job : pendingJobs.values()) {
-      String markerUri = PendingJobMarkers.findUri(job.getSubmission());
+      String markerUri = job.getSubmission().findBackupMarkerUri();
       if (markerUri != null
           && (laterJobLists.stream().anyMatch(running -> running.provesEnd(job.getId()))
               || mayHaveEnded(job, markerUri, unmarkedJobs))) {

@@ -12,25 +12,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A cancelled job leaves no file, so the tables alone cannot tell it from one that still runs. A
- * backup therefore puts an empty marker into the directory of each pending job. The job's cleanup
- * deletes it, so a marker that remains shows that the job has not ended.
+ * backup therefore puts an empty marker into the directory of each pending job. The job's
+ * cancellation or cleanup deletes it, so a marker that remains shows that the job has not ended.
  */
 final class PendingJobMarkers {
   private PendingJobMarkers() {}
-
-  /** Returns null for a job that writes no table. */
-  static @Nullable String findUri(JobSubmission job) {
-    Map.Entry<Integer, String> first = job.listTransactionUris().firstEntry();
-    return first == null ? null : Volumes.getParentUri(first.getValue()) + "/_backed-up";
-  }
 
   /** Returns the written markers. A user who can only read the tables still gets a backup. */
   static List<String> markJobs(Store store, Sources sources) {
@@ -69,7 +61,7 @@ final class PendingJobMarkers {
   private static Set<String> listUris(Store store, String stateUri) {
     return OpenCommits.readRunningJobs(store, stateUri).stream()
         .map(DurableJob::getSubmission)
-        .map(PendingJobMarkers::findUri)
+        .map(JobSubmission::findBackupMarkerUri)
         .filter(Objects::nonNull)
         .collect(Collectors.toSet());
   }

@@ -14,6 +14,8 @@ import io.lineal.core.table.Volume;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
@@ -21,8 +23,10 @@ import io.lineal.storage.Volumes;
 import io.lineal.table.JobCleaner;
 import io.lineal.table.commit.ReplaceableFiles;
 import io.lineal.table.files.ExportDirectory;
+import io.lineal.table.iceberg.VendedCredentials;
 import io.lineal.table.maintenance.DecidedExports;
 import io.lineal.table.maintenance.ExportPublisher;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +35,7 @@ import java.util.Set;
 /** Makes one cleanup pass over an ended job. */
 final class CleanupTasks {
   private static final int MAX_SUBMITTED_JOB_COUNT = 10_000;
+  private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(2);
 
   private final Store store;
   private final CommitTimeouts timeouts;
@@ -66,6 +71,34 @@ final class CleanupTasks {
 
   boolean isSubmittedJob(String jobId) {
     return submittedJobIds.contains(jobId);
+  }
+
+  /**
+   * Shows a cancellation to a restore of only the state. Returns false if the job's table has not
+   * answered in time, which must not prevent the cancellation; cleanup then deletes the marker.
+   */
+  boolean tryDeleteBackupMarker(JobSubmission job) {
+    String uri = job.findBackupMarkerUri();
+    if (uri == null) {
+      return false;
+    }
+    BackgroundRequest<Boolean> request =
+        BackgroundRequest.startOnPlatformThread(
+            "backup-marker",
+            () -> {
+              try {
+                originalState.checkInactive(job.attachment(), job.rootUri());
+                job.listTargets().forEach(VendedCredentials::registerTarget);
+                if (store.findObject(uri) != null) {
+                  store.deleteObjects(List.of(uri));
+                }
+                return true;
+              } catch (RuntimeException e) {
+                JobLogger.logFailure(job.jobId(), "deletion of the backup's marker", e);
+                return false;
+              }
+            });
+    return request.awaitEnd(MARKER_TIMEOUT) && request.awaitResult();
   }
 
   Event finishJob(Command.CleanJob command) {

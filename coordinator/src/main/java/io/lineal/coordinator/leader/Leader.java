@@ -259,6 +259,21 @@ public final class Leader implements AutoCloseable {
 
   /** Returns once the request is durable. An unknown or ended job is ignored. */
   public void cancelJob(String jobId) {
+    Optional<JobSubmission> job =
+        runQuery(
+            (state, _) ->
+                state.getRunningSubmissions().stream()
+                    .filter(submission -> submission.jobId().equals(jobId))
+                    .findFirst());
+    boolean isTableAvailable = job.isPresent() && cleanupTasks.tryDeleteBackupMarker(job.get());
+    logCancellation(jobId);
+    if (isTableAvailable) {
+      // A backup may have marked the job meanwhile.
+      var _ = cleanupTasks.tryDeleteBackupMarker(job.get());
+    }
+  }
+
+  private void logCancellation(String jobId) {
     sendRequest(requestId -> new Event.CancelJob(requestId, jobId));
   }
 
@@ -300,7 +315,7 @@ public final class Leader implements AutoCloseable {
   public boolean discardAllJobs(
       Duration timeout, boolean areEarlierLeadersDead, Consumer<JobRecord> outcomeListener) {
     List<String> jobIds = jobs.listRunningJobs().stream().map(JobStatus::jobId).toList();
-    jobIds.forEach(this::cancelJob);
+    jobIds.forEach(this::logCancellation);
     if (!jobIds.stream().allMatch(jobId -> jobs.awaitJobEnd(jobId, timeout))) {
       return false;
     }

@@ -7,6 +7,7 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -67,6 +68,12 @@ public record JobSubmission(
         (group, target) ->
             uris.put(group, JobLayout.getTransactionDirectory(target, jobId, uris.size())));
     return uris;
+  }
+
+  /** Returns the object by which a backup marks the job as pending; null if it writes no table. */
+  public @Nullable String findBackupMarkerUri() {
+    Map.Entry<Integer, String> first = listTransactionUris().firstEntry();
+    return first == null ? null : JobLayout.getBackupMarkerUri(first.getValue());
   }
 
   public List<TableTarget> listTargets() {

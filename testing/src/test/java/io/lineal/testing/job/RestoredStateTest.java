@@ -320,29 +320,41 @@ class RestoredStateTest {
   }
 
   @Test
+  void cancelledOverwriteStaysCancelledWithoutItsCleanup() throws Exception {
+    // Cleanup lists the job's data files before it deletes anything.
+    assertThat(restoreAfterOutage("data")).isEqualTo("[[1]]");
+  }
+
+  @Test
   @KnownIssue(
       category = KnownIssue.Category.LOST_DATA,
       trigger =
-          "A job is pending during a backup and is then cancelled, `--state` is lost before the job's cleanup has reached its table, and only `--state` is restored",
+          "A job is pending during a backup and is then cancelled, its table is unavailable from then until `--state` is lost, and only `--state` is restored",
       effect = "The job runs after all. Cancel it again before you start the workers")
   @ExpectedToFail(
       value = "Only the lost log had the cancellation",
       withExceptions = AssertionError.class)
-  void cancelledOverwriteStaysCancelledWithoutItsCleanup() throws Exception {
+  void overwriteThatWasCancelledInAnOutageStaysCancelled() throws Exception {
+    assertThat(restoreAfterOutage("metadata")).isEqualTo("[[1]]");
+  }
+
+  /** Returns the table's sum after a cancellation during which a link loop hides a directory. */
+  private String restoreAfterOutage(String directoryName) throws Exception {
     String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
     String backupUri = fixture.createBackup((_, _) -> {});
+    Path unavailableDirectory = directory.resolve("warehouse/t").resolve(directoryName);
+    Path movedDirectory = Files.move(unavailableDirectory, directory.resolve("moved"));
+    Files.createSymbolicLink(unavailableDirectory, unavailableDirectory);
     fixture.getService().cancelJob(jobId);
     fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT);
     fixture.stopCluster();
-    // Returns the job's directory to its state before the cleanup.
-    Path jobDirectory = directory.resolve("warehouse/t/metadata/lineal-" + jobId);
-    Directories.deleteRecursively(jobDirectory);
-    Files.createFile(Files.createDirectories(jobDirectory).resolve("_backed-up"));
+    Files.delete(unavailableDirectory);
+    Files.move(movedDirectory, unavailableDirectory);
 
     restoreState(backupUri);
 
     fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT);
-    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[1]]");
+    return fixture.queryRows("SELECT sum(id) FROM t");
   }
 
   @Test
