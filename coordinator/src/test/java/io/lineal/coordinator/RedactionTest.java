@@ -7,6 +7,8 @@ import static io.lineal.coordinator.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.transaction.TransactionDirectory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -141,6 +143,26 @@ class RedactionTest {
     jobs.forEach(job -> assertRedacted(client.getJobStatus(job.jobId())));
     assertThat(client.submitJob(createRequest(SCRIPTS.getFirst(), false)).attached()).isTrue();
     assertThat(listFilesWithSecret()).isEmpty();
+  }
+
+  @Test
+  void concurrentRedactionsOfARecordSucceed() {
+    String jobId = runScript(SCRIPTS.getFirst(), false).jobId();
+    String transactionUri = cluster.getUri("warehouse/t/metadata/lineal-" + jobId + "/_transaction-0");
+    FaultyStore store = cluster.createStore();
+    AtomicBoolean hasRaced = new AtomicBoolean();
+    // The outcome is read between the record's read and its replacement.
+    store.setRequestListener(
+        uri -> {
+          if (uri.endsWith("/outcome.json") && !hasRaced.getAndSet(true)) {
+            new TransactionDirectory(cluster.createStore().asStore(), transactionUri).redactRecord();
+          }
+        });
+
+    new TransactionDirectory(store.asStore(), transactionUri).redactRecord();
+
+    assertThat(hasRaced).isTrue();
+    assertThat(listFilesWithSecret()).noneMatch(uri -> uri.startsWith(transactionUri));
   }
 
   @Test
