@@ -7,8 +7,6 @@ import static io.lineal.coordinator.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.transaction.TransactionDirectory;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -17,12 +15,14 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
+import io.lineal.transaction.TransactionDirectory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
@@ -148,14 +148,16 @@ class RedactionTest {
   @Test
   void concurrentRedactionsOfARecordSucceed() {
     String jobId = runScript(SCRIPTS.getFirst(), false).jobId();
-    String transactionUri = cluster.getUri("warehouse/t/metadata/lineal-" + jobId + "/_transaction-0");
+    String transactionUri =
+        cluster.getUri("warehouse/t/metadata/lineal-" + jobId + "/_transaction-0");
     FaultyStore store = cluster.createStore();
     AtomicBoolean hasRaced = new AtomicBoolean();
     // The outcome is read between the record's read and its replacement.
     store.setRequestListener(
         uri -> {
           if (uri.endsWith("/outcome.json") && !hasRaced.getAndSet(true)) {
-            new TransactionDirectory(cluster.createStore().asStore(), transactionUri).redactRecord();
+            new TransactionDirectory(cluster.createStore().asStore(), transactionUri)
+                .redactRecord();
           }
         });
 

@@ -130,8 +130,8 @@ public final class TransactionDirectory {
     }
     TransactionRecord redacted = record.removePredicates();
     // The end of a job that was submitted for redaction, and a request, can redact it at once.
-    if (!store.putIfVersion(
-        object.uri(), object.version(), TransactionCodec.encodeValue(redacted)) && hasPredicates()) {
+    if (!store.putIfVersion(object.uri(), object.version(), TransactionCodec.encodeValue(redacted))
+        && hasPredicates()) {
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE, object.uri() + " has changed during its redaction");
     }
@@ -139,7 +139,8 @@ public final class TransactionDirectory {
 
   private boolean hasPredicates() {
     TransactionRecord record = findRecord();
-    return record != null && record.inputs().stream().anyMatch(scan -> scan.pruningPredicate() != null);
+    return record != null
+        && record.inputs().stream().anyMatch(scan -> scan.pruningPredicate() != null);
   }
 
   /** Returns the first record that any copy of the job's log has written. */
