@@ -229,4 +229,80 @@ class StoreOutageTest {
     runHealthyWorkers(0, 5000);
     assertThat(cluster.getStage(2).completedTaskCount()).isEqualTo(960);
   }
+
+  /** Returns the restores of the segments of six workers, which are too many for direct reads. */
+  private List<Restore> startRestoresUnderNewLeader() {
+    completeCheckpointedProducer();
+    cluster.assignments.clear();
+    cluster.replaceLeader();
+    LongStream.rangeClosed(1, 6).forEach(cluster::registerWorker);
+    cluster.advanceTime(3000);
+    assertThat(listRestores()).hasSizeGreaterThan(16);
+    return listRestores();
+  }
+
+  @Test
+  void noReaderStartsBeforeTheLastTimelyRestore() {
+    for (Restore restore : startRestoresUnderNewLeader()) {
+      assertThat(cluster.assignments).isEmpty();
+      finishRestore(restore);
+      cluster.pauseLeader(20);
+    }
+
+    assertThat(cluster.assignments).isNotEmpty();
+  }
+
+  @Test
+  void readersStartWhileAFewLateRestoresRemain() {
+    startRestoresUnderNewLeader().stream().skip(3).forEach(this::finishRestore);
+
+    cluster.advanceTime(1000);
+
+    assertThat(cluster.assignments).isNotEmpty();
+  }
+
+  /** Readers that the segment list sends to the silent holder make no request to the store. */
+  @Test
+  void aSilentHolderStaysListedUntilTheLastTimelyRestore() {
+    completeCheckpointedProducer();
+    LongStream.rangeClosed(7, 12).forEach(cluster::pauseWorker);
+    cluster.advanceTime(750);
+    assertThat(listRestores()).hasSizeGreaterThan(16);
+
+    for (Restore restore : listRestores()) {
+      finishRestore(restore);
+      cluster.pauseLeader(20);
+    }
+
+    assertThat(cluster.getMessages(CoordinatorMessage.UpdateSegments.class))
+        .flatExtracting(CoordinatorMessage.UpdateSegments::sources)
+        .noneMatch(source -> source.worker() == null);
+  }
+
+  @Test
+  void noOwnerStartsABatchBeforeTheLastTimelyRestore() {
+    PlanBuilder plan =
+        new PlanBuilder(960)
+            .setSetting("checkpoint", "always")
+            .setSetting("shuffle.prefetch", "always");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    cluster.completeStagesBelow(2);
+    cluster.completeCheckpoints();
+    LongStream.rangeClosed(7, 12).forEach(cluster::disconnectWorker);
+    cluster.advanceTime(250);
+    cluster.answerCancellations();
+    cluster.advanceTime(250);
+    List<Restore> restores = listRestores().stream().filter(next -> next.workerId() < 7).toList();
+    assertThat(restores).hasSizeGreaterThan(16);
+
+    for (Restore restore : restores) {
+      assertThat(cluster.assignments).isEmpty();
+      finishRestore(restore);
+      cluster.pauseLeader(20);
+    }
+
+    assertThat(cluster.assignments).isNotEmpty();
+  }
 }

@@ -162,8 +162,7 @@ final class Ownership {
               || (!input.broadcast() && canReadAlignedInput(producer, tasks));
       if (!prefetched
           && (!replicas.isReadable(producer)
-              || replicas.exceedsDirectReadLimit(
-                  replicas.getStage(producer).countDirectReads(), run.attempt.getTaskCount()))) {
+              || !replicas.getStage(producer).getRestores().permitsDirectReads(run.attempt.getTaskCount()))) {
         return false;
       }
     }

@@ -13,6 +13,11 @@ public final class RestoreTimes {
     largestBytes = Math.max(largestBytes, Math.max(1, byteCount));
   }
 
+  /** Returns 0 until a restore has finished. */
+  public long getLongestMillis() {
+    return longestMillis;
+  }
+
   public double estimateMillis(long byteCount) {
     return largestBytes == 0
         ? (double) byteCount / ASSUMED_BYTES_PER_MILLI

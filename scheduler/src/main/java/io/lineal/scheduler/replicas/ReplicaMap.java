@@ -147,7 +147,7 @@ public final class ReplicaMap {
     int count = 0;
     for (StageAttempt input : run.attempt.getInputs()) {
       count +=
-          getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))).countDirectReads();
+          getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))).getRestores().countDirectReads();
     }
     return exceedsDirectReadLimit(
             count,
@@ -155,7 +155,7 @@ public final class ReplicaMap {
                 - run.attempt.getAcceptedTaskCount()
                 + run.getMissingTaskCount())
         || isAnyInputBeingVerified(run)
-        || (isAnyInput(run, StageReplicas::isBeingRestored)
+        || (isAnyInput(run, input -> input.getRestores().areAwaited())
             && run.claims.pending.getCount() > MAX_EARLY_READER_SHARE * run.attempt.getTaskCount());
   }
 
@@ -164,11 +164,11 @@ public final class ReplicaMap {
    * decision.
    */
   boolean isAnyInputAwaited(StageRun run) {
-    return isAnyInput(run, input -> input.isBeingRestored() || input.isRepairAwaited());
+    return isAnyInput(run, input -> input.getRestores().areAwaited() || input.isRepairAwaited());
   }
 
   /** Returns whether so many tasks should not each read {@code segmentCount} checkpoints. */
-  public boolean exceedsDirectReadLimit(int segmentCount, int taskCount) {
+  boolean exceedsDirectReadLimit(int segmentCount, int taskCount) {
     return segmentCount > MAX_DIRECT_READ_COUNT
         || segmentCount * Math.min(taskCount, pool.getPlanningSlotCount())
             > MAX_TOTAL_DIRECT_READ_COUNT;

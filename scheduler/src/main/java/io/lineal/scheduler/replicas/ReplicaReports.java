@@ -108,7 +108,7 @@ public final class ReplicaReports {
       if (copy.source() == null) {
         stage.removeDamageReporters(segment.id());
         if (stage.getStoreOnlySegments().contains(segment.id())) {
-          stage.getRestoreTimes().addRestore(byteCount, durationMillis);
+          stage.getRestores().getTimes().addRestore(byteCount, durationMillis);
         }
       } else {
         copySpeeds.addPeerCopy(run.getId(), byteCount, durationMillis);

@@ -74,12 +74,15 @@ final class Restores {
           busyTimesMillis.remove(run);
           // Under a new leader, each of these gets a holder soon: by a registration, or else by a
           // restore.
-          stage.setAwaitedRestoreCount(
-              needsRestores(run) ? stage.getStoreOnlySegments().size() : 0);
+          updateRestoreCount(stage, needsRestores(run) ? stage.getStoreOnlySegments().size() : 0);
           stage.setBeingVerified(false);
         }
       }
     }
+  }
+
+  private void updateRestoreCount(StageReplicas stage, int count) {
+    stage.getRestores().updateRestoreCount(count, detector.getRule(), timers.getNowMillis());
   }
 
   private boolean mayRestore(StageRun run) {
@@ -155,7 +158,7 @@ final class Restores {
   }
 
   private double estimateMillis(StageRun run, Segment segment) {
-    return replicas.getStage(run).getRestoreTimes().estimateMillis(segment.sizes().sumBytes());
+    return replicas.getStage(run).getRestores().getTimes().estimateMillis(segment.sizes().sumBytes());
   }
 
   private double getAgeMillis(PeerCopies.Copy restore) {
@@ -204,7 +207,7 @@ final class Restores {
         verifying |= !stage.getDamageReporters(id).isEmpty();
       }
     }
-    stage.setAwaitedRestoreCount(awaitedCount);
+    updateRestoreCount(stage, awaitedCount);
     stage.setBeingVerified(verifying);
   }
 

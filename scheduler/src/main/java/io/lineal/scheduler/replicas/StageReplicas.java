@@ -6,7 +6,6 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TaskClaims;
-import io.lineal.scheduler.policy.RestoreTimes;
 import io.lineal.scheduler.state.AttemptState;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.Worker;
@@ -39,6 +38,7 @@ public final class StageReplicas {
   private final AttemptState attempt;
   private final TaskClaims claims;
   private final SegmentPublisher publisher;
+  private final AwaitedRestores restores;
   private final boolean recomputable;
   private final Map<BatchId, List<Worker>> holders = new LinkedHashMap<>();
 
@@ -72,18 +72,6 @@ public final class StageReplicas {
   /** The segments whose files were freed on purpose, and so are not restored. */
   private final Set<BatchId> freedSegments = new HashSet<>();
 
-  /** Starts anew whenever the store is the only source of a first segment. */
-  private RestoreTimes restoreTimes = new RestoreTimes();
-
-  private int awaitedRestoreCount;
-  private int directReadCount;
-
-  /**
-   * The silent holders that stay listed while many segments are restored. Their readers then wait
-   * and keep what they have fetched, instead of each reading the checkpoints.
-   */
-  private final Map<BatchId, Worker> awaitedHolders = new LinkedHashMap<>();
-
   /** By first task, the last holder of each unreadable segment, for {@link AwaitedRepairs}. */
   private final Map<Integer, Worker> formerHolders = new HashMap<>();
 
@@ -97,6 +85,7 @@ public final class StageReplicas {
     this.attempt = run.attempt;
     this.claims = run.claims;
     this.publisher = new SegmentPublisher(timers, job, attempt, this::findListedHolder);
+    this.restores = new AwaitedRestores(map, job, this);
     this.recomputable = run.isRecomputable();
     this.peersAllowed = CheckpointTargets.mayUsePeers(run);
     if (run.stage.isShuffle()) {
@@ -110,7 +99,11 @@ public final class StageReplicas {
 
   /** Returns the writer of the segment and the peers that have copied it, while they hold it. */
   List<Worker> getHolders(Segment segment) {
-    return holders.getOrDefault(segment.id(), List.of());
+    return getHolders(segment.id());
+  }
+
+  List<Worker> getHolders(BatchId id) {
+    return holders.getOrDefault(id, List.of());
   }
 
   /** Returns the best holder: a prompt one, or else a bypassed one, or else a suspected one. */
@@ -146,8 +139,9 @@ public final class StageReplicas {
 
   /** Returns the holder to which readers are sent. A slow one stays if nothing else is planned. */
   private @Nullable Worker findListedHolder(Segment segment) {
-    if (awaitedHolders.containsKey(segment.id()) && storeOnlySegments.contains(segment.id())) {
-      return awaitedHolders.get(segment.id());
+    Worker awaitedHolder = restores.findAwaitedHolder(segment.id());
+    if (awaitedHolder != null) {
+      return awaitedHolder;
     }
     Worker holder = findHolder(segment);
     if (holder == null && mayListFormerHolders()) {
@@ -252,7 +246,7 @@ public final class StageReplicas {
     boolean lost = !segment.checkpointed() && holder == null;
     if (segment.checkpointed() && !prompt && !freedSegments.contains(segment.id())) {
       if (storeOnlySegments.isEmpty()) {
-        restoreTimes = new RestoreTimes();
+        restores.resetTimes();
       }
       storeOnlySegments.add(segment.id());
     } else {
@@ -380,43 +374,8 @@ public final class StageReplicas {
     return Collections.unmodifiableSet(storeOnlySegments);
   }
 
-  RestoreTimes getRestoreTimes() {
-    return restoreTimes;
-  }
-
-  void setAwaitedRestoreCount(int count) {
-    if (awaitedRestoreCount != count) {
-      awaitedRestoreCount = count;
-      job.markChanged();
-    }
-    if (isBeingRestored()) {
-      for (BatchId id : storeOnlySegments) {
-        holders.getOrDefault(id, List.of()).stream()
-            .filter(holder -> holder.hasCondition(Worker.Condition.SILENT))
-            .forEach(holder -> awaitedHolders.putIfAbsent(id, holder));
-      }
-    } else {
-      awaitedHolders.keySet().stream()
-          .filter(storeOnlySegments::contains)
-          .forEach(id -> publisher.markChanged(id.tasks().start(), true));
-      awaitedHolders.clear();
-    }
-    awaitedHolders.keySet().retainAll(storeOnlySegments);
-    int previousCount = directReadCount;
-    directReadCount = Math.max(0, count - awaitedHolders.size());
-    if (directReadCount != previousCount) {
-      job.markChanged();
-    }
-  }
-
-  /** Returns the restores whose segments a new reader would fetch from the store. */
-  public int countDirectReads() {
-    return directReadCount;
-  }
-
-  /** Returns whether its readers should wait for the restores. */
-  boolean isBeingRestored() {
-    return map.exceedsDirectReadLimit(awaitedRestoreCount, Integer.MAX_VALUE);
+  public AwaitedRestores getRestores() {
+    return restores;
   }
 
   boolean isUnreadable(Segment segment) {
