@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.PartitionSizes;
 import io.lineal.core.task.TaskResults;
 import io.lineal.simulator.ManualCluster.Assignment;
@@ -39,6 +40,11 @@ class SlotSharingTest {
   private int backgroundJobCount;
   private int submittedJobCount;
   private long batchMillis = 500;
+
+  /** The share of its time in which an endless batch gets a processor. */
+  private double endlessCpuShare = 1;
+
+  private final Set<Assignment> hangingBatches = new HashSet<>();
 
   @Test
   void tasksOfALostOwnerRunBesideOtherJobs() {
@@ -95,6 +101,57 @@ class SlotSharingTest {
     cluster.addWorker();
 
     assertSucceeds("job", 20_000);
+  }
+
+  /** Returns the first execution of each of two jobs, whose duplicates fill the other slots. */
+  private List<Assignment> startDuplicatedEndlessTasks() {
+    cluster.killWorker(3);
+    endlessCpuShare = 0.25;
+    IntStream.range(0, 2).forEach(index -> submitScanJob(ENDLESS + index, 1, 64 * TASK_BYTES));
+    List<Assignment> originals = List.copyOf(cluster.assignments);
+    runFor(5000);
+    assertThat(cluster.listStartedBatches(SLOT_COUNT)).hasSize(2 * SLOT_COUNT);
+    return originals;
+  }
+
+  @Test
+  void duplicatesOfEndlessTasksYieldTheirSlotsUntilAWaitingJobEnds() {
+    List<Assignment> originals = startDuplicatedEndlessTasks();
+
+    submitScanJob("job", TASK_COUNT, 64 * TASK_BYTES);
+
+    assertSucceeds("job", 30_000);
+    assertThat(cluster.assignments).containsAll(originals);
+    assertThat(cluster.getMessages(CoordinatorMessage.RunBatch.class))
+        .filteredOn(run -> run.batch().stage().jobId().startsWith(ENDLESS))
+        .hasSize(4);
+  }
+
+  @Test
+  void theDuplicateOfAHangingBatchKeepsItsSlot() {
+    Assignment hanging = startDuplicatedEndlessTasks().getFirst();
+    String jobId = hanging.getBatch().stage().jobId();
+    List<Assignment> executions = listAssignments(jobId);
+    hangingBatches.add(hanging);
+
+    submitScanJob("job", TASK_COUNT, 64 * TASK_BYTES);
+
+    assertSucceeds("job", 60_000);
+    assertThat(listAssignments(jobId)).hasSize(2).isEqualTo(executions);
+  }
+
+  @Test
+  void aBatchThatHangsAfterItsDuplicateHasYieldedGetsAnother() {
+    Assignment original = startDuplicatedEndlessTasks().getFirst();
+    String jobId = original.getBatch().stage().jobId();
+    submitScanJob("job", TASK_COUNT, 64 * TASK_BYTES);
+    assertSucceeds("job", 30_000);
+    assertThat(listAssignments(jobId)).containsExactly(original);
+
+    hangingBatches.add(original);
+    runFor(6000);
+
+    assertThat(listAssignments(jobId)).hasSize(2);
   }
 
   @Test
@@ -227,7 +284,7 @@ class SlotSharingTest {
   private static PlanBuilder createPlan(String jobId, int taskCount) {
     return new PlanBuilder(taskCount)
         .setSetting("checkpoint", "never")
-        .setSetting("progress.timeout_seconds", jobId.equals(ENDLESS) ? "100000" : "30");
+        .setSetting("progress.timeout_seconds", jobId.startsWith(ENDLESS) ? "100000" : "30");
   }
 
   private long replaceWorker(long workerId) {
@@ -267,7 +324,10 @@ class SlotSharingTest {
     for (Assignment batch : cluster.listStartedBatches(SLOT_COUNT)) {
       long millis = runningMillis.merge(batch, STEP_MILLIS, Long::sum);
       // Reported work keeps the leader from duplicating the batch.
-      cluster.reportProgress(batch, millis * 1_000_000, isEndless(batch) ? millis : 0);
+      long cpuMillis = isEndless(batch) ? (long) (endlessCpuShare * (double) millis) : millis;
+      if (!hangingBatches.contains(batch)) {
+        cluster.reportProgress(batch, cpuMillis * 1_000_000, isEndless(batch) ? cpuMillis : 0);
+      }
       if (!isEndless(batch) && millis >= batchMillis) {
         completeBatch(batch);
       }
@@ -288,6 +348,6 @@ class SlotSharingTest {
   }
 
   private boolean isEndless(Assignment batch) {
-    return batch.getBatch().stage().jobId().equals(ENDLESS);
+    return batch.getBatch().stage().jobId().startsWith(ENDLESS);
   }
 }

@@ -4,17 +4,23 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
+import io.lineal.scheduler.jobs.TaskClaims;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.Worker;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reviews the jobs that wait for slots which other jobs hold. */
 public final class SlotWaits {
+  /** Most duplicates end within this time, and the steps of the others can then be compared. */
+  private static final long PREEMPTION_DELAY_MILLIS = 5000;
+
   private final Timers timers;
   private final WorkerPool workers;
   private final FailureDetector detector;
@@ -41,6 +47,7 @@ public final class SlotWaits {
    */
   public Set<JobRun> reviewJobs(long intervalMillis) {
     Set<JobRun> waitingJobs = new HashSet<>();
+    long longestWaitMillis = 0;
     Set<JobRun> activeJobs =
         jobs.getJobs().stream()
             .filter(job -> job.getRuns().stream().anyMatch(SlotWaits::hasStartedExecution))
@@ -69,9 +76,33 @@ public final class SlotWaits {
       } else if (otherJobRuns && job.runnableStages.stream().anyMatch(this::lacksSlot)) {
         job.addSlotWait(intervalMillis);
         waitingJobs.add(job);
+        longestWaitMillis = Math.max(longestWaitMillis, job.getSlotWaitMillis());
       }
     }
+    if (longestWaitMillis >= PREEMPTION_DELAY_MILLIS) {
+      jobs.getJobs().forEach(job -> job.getRuns().forEach(this::preemptDuplicates));
+    }
     return waitingJobs;
+  }
+
+  /**
+   * Of the executions of a batch that advance, only the one with the most steps keeps its slot. The
+   * others could save its job some time, but would keep another job waiting for just as long.
+   */
+  private void preemptDuplicates(StageRun run) {
+    long nowMillis = timers.getNowMillis();
+    for (TaskClaims.Claim claim : run.claims.getClaims()) {
+      List<Execution> candidates =
+          claim.executions().stream()
+              .filter(execution -> execution.isAdvancing(nowMillis))
+              .filter(execution -> execution.getAgeMillis(nowMillis) >= PREEMPTION_DELAY_MILLIS)
+              .sorted(Comparator.comparingLong(Execution::getStepCount).reversed())
+              .toList();
+      if (candidates.size() > 1) {
+        candidates.getFirst().markDuplicatePreempted();
+        candidates.stream().skip(1).forEach(run.claims::revokeExecution);
+      }
+    }
   }
 
   private static Stream<Worker> streamRunningWorkers(JobRun job) {

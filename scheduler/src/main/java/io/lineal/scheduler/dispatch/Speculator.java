@@ -5,6 +5,7 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRun;
+import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRun;
 import io.lineal.scheduler.jobs.TaskClaims;
 import io.lineal.scheduler.jobs.TimelineKind;
@@ -40,6 +41,7 @@ public final class Speculator {
   private final Timers timers;
   private final WorkerPool workers;
   private final FailureDetector detector;
+  private final RunningJobs jobs;
   private final ReplicaMap replicas;
   private final CopySpeeds copySpeeds;
   private final Dispatcher dispatcher;
@@ -50,12 +52,14 @@ public final class Speculator {
       Timers timers,
       WorkerPool workers,
       FailureDetector detector,
+      RunningJobs jobs,
       ReplicaMap replicas,
       CopySpeeds copySpeeds,
       Dispatcher dispatcher) {
     this.timers = timers;
     this.workers = workers;
     this.detector = detector;
+    this.jobs = jobs;
     this.replicas = replicas;
     this.copySpeeds = copySpeeds;
     this.dispatcher = dispatcher;
@@ -415,7 +419,11 @@ public final class Speculator {
   /** Queues are full until a stage's end, so a duplicate does not wait for room in one. */
   private void duplicateClaim(
       StageRun run, TaskClaims.Claim claim, Execution delayed, @Nullable Worker worker) {
-    if (worker != null) {
+    boolean mustYield =
+        jobs.getCount() > 1
+            && delayed.wasDuplicatePreempted()
+            && delayed.isAdvancing(timers.getNowMillis());
+    if (worker != null && !mustYield) {
       dispatcher.assignBatch(run, claim.tasks(), worker, false);
       announceAlternative(
           run,

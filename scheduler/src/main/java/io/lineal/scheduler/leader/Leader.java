@@ -125,7 +125,7 @@ public final class Leader {
     slotWaits = new SlotWaits(timers, workers, detector, jobs, isolation);
     dispatcher =
         new Dispatcher(config, ids, timers, workers, detector, jobs, replicas, isolation, trials);
-    speculator = new Speculator(timers, workers, detector, replicas, copySpeeds, dispatcher);
+    speculator = new Speculator(timers, workers, detector, jobs, replicas, copySpeeds, dispatcher);
     membership =
         new Membership(
             outbox,

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * One execution of a batch on one worker, from its assignment until it is accepted or discarded.
  */
 public final class Execution {
+  /** An execution without a step for this long may hang. */
+  private static final long MAX_STEP_INTERVAL_MILLIS = 5000;
+
   private final BatchId batch;
   private final Worker worker;
   private final boolean immediate;
@@ -18,6 +21,7 @@ public final class Execution {
   private boolean cancelled;
   private boolean owned;
   private boolean dependentOnPrefetch;
+  private boolean duplicatePreempted;
   private WorkerMessage.@Nullable BatchSucceeded report;
   private long reportTimeMillis;
   private long cpuNanos;
@@ -86,6 +90,23 @@ public final class Execution {
 
   public void markDependentOnPrefetch() {
     dependentOnPrefetch = true;
+  }
+
+  /** Returns whether another execution of its tasks was cancelled to free a slot. */
+  public boolean wasDuplicatePreempted() {
+    return duplicatePreempted;
+  }
+
+  public void markDuplicatePreempted() {
+    duplicatePreempted = true;
+  }
+
+  /** Returns whether it computes on a serving worker, and so will end without an alternative. */
+  public boolean isAdvancing(long nowMillis) {
+    return report == null
+        && worker.isServing()
+        && stepCount > 0
+        && getTimeSinceStepMillis(nowMillis) < MAX_STEP_INTERVAL_MILLIS;
   }
 
   /** Returns the success that waits for its checkpoint, or null while the batch is running. */
