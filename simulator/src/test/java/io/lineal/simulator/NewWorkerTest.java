@@ -100,7 +100,40 @@ class NewWorkerTest {
     submitJob("job");
     cluster.addWorker();
 
-    while (cluster.getStage(1).completedTaskCount() < TASK_COUNT) {
+    completeProducerTasks(TASK_COUNT, taskBytes);
+
+    assertThat(cluster.getCommands(Command.SendMessage.class))
+        .filteredOn(send -> send.message() instanceof CoordinatorMessage.PrefetchPartitions)
+        .hasSize(expectedOwnerCount);
+  }
+
+  /** The replacement has the range of a worker that was three times as fast. */
+  @Test
+  void getsBatchesOfALostOwnersRangeInProportionToItsSpeed() {
+    submitJob("job");
+    completeProducerTasks(TASK_COUNT / 2, 1 << 20);
+    cluster.advanceTime(250);
+    cluster.killWorker(3);
+    long workerId = cluster.addWorker();
+    cluster.advanceTime(250);
+
+    completeProducerTasks(TASK_COUNT, 1 << 20);
+    cluster.advanceTime(2000);
+
+    assertThat(getLargestTaskCount(workerId)).isLessThan(getLargestTaskCount(1) / 2);
+  }
+
+  private int getLargestTaskCount(long workerId) {
+    return cluster.assignments.stream()
+        .filter(assignment -> assignment.workerId() == workerId && assignment.getStageId() == 2)
+        .mapToInt(assignment -> assignment.getBatch().tasks().getTaskCount())
+        .max()
+        .orElseThrow();
+  }
+
+  /** Completes batches until {@code minTaskCount} tasks of stage 1 have output. */
+  private void completeProducerTasks(int minTaskCount, long taskBytes) {
+    while (cluster.getStage(1).completedTaskCount() < minTaskCount) {
       Assignment assignment = cluster.assignments.getFirst();
       int taskCount = assignment.getBatch().tasks().getTaskCount();
       long[] partitionBytes = new long[TASK_COUNT];
@@ -110,10 +143,6 @@ class NewWorkerTest {
           new TaskResults(new long[taskCount], new long[taskCount]),
           PartitionSizes.summarize(partitionBytes));
     }
-
-    assertThat(cluster.getCommands(Command.SendMessage.class))
-        .filteredOn(send -> send.message() instanceof CoordinatorMessage.PrefetchPartitions)
-        .hasSize(expectedOwnerCount);
   }
 
   private boolean hasBatch(long workerId) {

@@ -346,6 +346,34 @@ class OwnershipTest {
   }
 
   @Test
+  void idleWorkersDivideAQueuedBatchThatIsTooLongForOne() {
+    submitJob(DETERMINISTIC);
+    completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
+    Assignment queued =
+        cluster.assignments.stream().filter(next -> next.workerId() == 1).toList().get(2);
+    Predicate<Assignment> isOther = next -> next.workerId() != 1 && !isPartOf(next, queued);
+
+    while (cluster.findAssignment(isOther).isPresent()) {
+      Assignment other = cluster.findAssignment(isOther).orElseThrow();
+      cluster.setBatchNanos(100_000_000L * other.getBatch().tasks().getTaskCount());
+      cluster.reportSuccess(other);
+      // Work is stolen at most once per millisecond.
+      cluster.pauseLeader(1);
+    }
+
+    assertThat(cluster.getMessages(CoordinatorMessage.CancelBatch.class))
+        .contains(new CoordinatorMessage.CancelBatch(queued.getBatch()));
+    assertThat(cluster.assignments)
+        .filteredOn(next -> next.workerId() != 1)
+        .hasSizeGreaterThan(1)
+        .allMatch(next -> isPartOf(next, queued));
+  }
+
+  private static boolean isPartOf(Assignment part, Assignment whole) {
+    return whole.getBatch().tasks().contains(part.getBatch().tasks());
+  }
+
+  @Test
   void anIdleWorkerTakesAQueuedRetry() {
     submitJob(DETERMINISTIC);
     completeBatches(assignment -> assignment.getStageId() == 1, TASK_BYTES);
