@@ -21,7 +21,7 @@ final class Assignments {
     return merged;
   }
 
-  private static Map<String, String> parseValues(String source, List<String> values) {
+  static Map<String, String> parseValues(String source, List<String> values) {
     Map<String, String> result = new LinkedHashMap<>();
     for (String assignment : values) {
       String[] parts = assignment.split("=", 2);

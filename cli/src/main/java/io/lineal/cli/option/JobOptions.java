@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** The inputs and settings of a job. */
@@ -122,16 +123,31 @@ public final class JobOptions {
         .toList();
   }
 
+  /** Either form of a setting on the command line overrides both forms in the configuration file. */
   private Map<String, String> mergeSettings() {
-    Map<String, String> values = Assignments.mergeValues(command, "--set", settings);
-    Assignments.mergeValues(command, "--label", labels)
-        .forEach((key, value) -> values.put(JobSettings.LABEL_PREFIX + key, value));
+    Map<String, String> values = Assignments.mergeValues(command, "--set", List.of());
+    putSettings(values, Assignments.mergeValues(command, "--label", List.of()), pool, jobName);
+    values.putAll(Assignments.parseValues("--set", settings));
+    ParseResult arguments = command.commandLine().getParseResult();
+    putSettings(
+        values,
+        Assignments.parseValues("--label", labels),
+        arguments.hasMatchedOption("--pool") ? pool : null,
+        arguments.hasMatchedOption("--name") ? jobName : null);
+    return values;
+  }
+
+  private static void putSettings(
+      Map<String, String> values,
+      Map<String, String> labels,
+      @Nullable String pool,
+      @Nullable String jobName) {
+    labels.forEach((key, value) -> values.put(JobSettings.LABEL_PREFIX + key, value));
     if (pool != null) {
       values.put(JobSettings.POOL.name(), pool);
     }
     if (jobName != null) {
       values.put(JobSettings.NAME.name(), jobName);
     }
-    return values;
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.cli.Main;
+import io.lineal.cli.option.JobOptions;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -62,6 +63,40 @@ class OptionValuesTest {
                     "query 'SELECT :a a, :b b, :c c, :d d, n FROM t' --config conf --param d=line --format csv")
                 .getCheckedOutput())
         .isEqualTo("a,b,c,d,n\n$$,${user.home},specific,line,7\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      pool = file        | --set=pool=line     | pool     | line
+      set.pool = file    | --pool=line         | pool     | line
+      pool = file        | --pool=line         | pool     | line
+      pool = file        | --set=job.name=line | pool     | file
+      name = file        | --set=job.name=line | job.name | line
+      label = a=file     | --set=label.a=line  | label.a  | line
+      set.label.a = file | --label=a=line      | label.a  | line
+      """)
+  void commandLineOverridesEitherFormOfAConfiguredSetting(
+      String line, String option, String settingName, String expectedValue) throws IOException {
+    Path file = Files.writeString(directory.resolve("conf"), line);
+
+    for (String command : List.of("run job.sql", "job submit job.sql")) {
+      String[] arguments = (command + " --config=" + file + " " + option).split(" ");
+      CommandLine leaf =
+          Main.createCommandLine().parseArgs(arguments).asCommandLineList().getLast();
+      JobOptions options =
+          leaf.getMixins().values().stream()
+              .filter(JobOptions.class::isInstance)
+              .map(JobOptions.class::cast)
+              .findFirst()
+              .orElseThrow();
+
+      assertThat(options.createRequest("SELECT 1").settings())
+          .as(command)
+          .containsEntry(settingName, expectedValue);
+    }
   }
 
   @Test
