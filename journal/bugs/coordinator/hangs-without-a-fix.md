@@ -14,6 +14,8 @@ The kernel of a paused process still acknowledges TCP segments, so the connectio
 
 The server permits a client's pings every 5 s.
 
+Expected to fail: `SparkConnectTest.clientLeavesAPausedLeaderWhoseConnectionStaysOpen`.
+
 ## A creation without an answer in a REST catalog (R40)
 
 A 503 from a gateway does not show whether the request will still arrive. REST has no conditional creation, and a namespace, or a table in a catalog without renames, has no intermediate name by which a request could be revoked.
@@ -25,3 +27,5 @@ A 503 from a gateway does not show whether the request will still arrive. REST h
 | Allow the rename or removal of the table | The delayed creation then restores a table whose files are gone |
 
 Each would replace a refusal that names its remedy by a wrong catalog.
+
+Expected to fail, in `DelayedCatalogRequestTest`: `resentSubmitSucceedsAfterTheCreationOfItsNamespaceWasLost` and `tableWithAnUnansweredDirectCreationCanBeDropped`.

@@ -7,6 +7,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The programs in {@code resources/connect} have the assertions. */
 @Slow
@@ -54,6 +56,24 @@ class SparkConnectTest {
   void hidesFailoversFromPySpark() {
     try (ProcessCluster cluster = startCluster(2)) {
       new SparkClients(cluster, directory).runPython(PROGRAMS.resolve("test_failover.py"));
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.SLOW_RECOVERY,
+      trigger =
+          "A leader pauses while [Spark Connect clients](spark-connect.md#addresses) reach it by DNS, or by a load balancer that keeps existing connections",
+      effect = "The clients wait until it resumes or is killed")
+  @ExpectedToFail(
+      value = "Only the client or a proxy can close the connection to a paused process",
+      withExceptions = AssertionError.class)
+  void clientLeavesAPausedLeaderWhoseConnectionStaysOpen() {
+    try (ProcessCluster cluster = startCluster(2)) {
+      assertThat(
+              new SparkClients(cluster, directory)
+                  .runPython(PROGRAMS.resolve("test_paused_leader.py")))
+          .isEqualTo("[3]\n");
     }
   }
 

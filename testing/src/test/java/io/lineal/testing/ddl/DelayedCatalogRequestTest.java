@@ -268,8 +268,7 @@ class DelayedCatalogRequestTest extends CatalogFixture {
   }
 
   /** The token may rename only after the creation, which therefore names the table directly. */
-  @Test
-  void directCreationIsRepeatedAndKeepsItsNameOccupied() throws Exception {
+  private void createTableAfterAnUnansweredRequest() {
     server.setGate(
         request -> {
           if (request.path().endsWith("/rename")) {
@@ -283,6 +282,27 @@ class DelayedCatalogRequestTest extends CatalogFixture {
         });
     runJob("CREATE TABLE t AS SELECT 1 a");
     server.setGate(_ -> 0);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A [table's creation](ddl.md#commits) gets no answer from a REST catalog that allows no rename",
+      effect =
+          "`RENAME TO` and the removal after `DROP TABLE` fail, until an operator deletes `_lineal-unanswered-creation`")
+  @ExpectedToFail(
+      value = "The request cannot be revoked, and would restore the table",
+      withExceptions = AssertionError.class)
+  void tableWithAnUnansweredDirectCreationCanBeDropped() {
+    createTableAfterAnUnansweredRequest();
+
+    assertThatCode(() -> runJob("DROP TABLE t")).doesNotThrowAnyException();
+  }
+
+  @Test
+  void directCreationIsRepeatedAndKeepsItsNameOccupied() throws Exception {
+    createTableAfterAnUnansweredRequest();
     assertThat(readRows("TABLE t")).containsExactly("1");
 
     assertFailure("ALTER TABLE t RENAME TO u", ErrorCode.TABLE_UNSUPPORTED, "was not answered");
@@ -318,14 +338,34 @@ class DelayedCatalogRequestTest extends CatalogFixture {
     assertThat(readRows("SELECT sum(a) FROM $N.sub.t")).containsExactly("3");
   }
 
+  private JobRequest createRequestWithANewNamespace() {
+    return new JobRequest(
+            expandScript("CREATE NAMESPACE $N.sub; CREATE TABLE $N.sub.t AS SELECT 1 a"),
+            Map.of(),
+            warehouse.getUri())
+        .withSubmissionKey(namespace);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A gateway answers 503 to the [creation of a namespace](ddl.md#commits) at a submit, and drops the request",
+      effect = "The submission key gets `OUTCOME_UNKNOWN`, until someone creates the namespace")
+  @ExpectedToFail(
+      value = "The first request cannot be revoked, and could restore a dropped namespace",
+      withExceptions = AssertionError.class)
+  void resentSubmitSucceedsAfterTheCreationOfItsNamespaceWasLost() {
+    JobRequest request = createRequestWithANewNamespace();
+    delayChange(1);
+    var _ = catchThrowable(() -> warehouse.runJob(request));
+
+    assertThatCode(() -> warehouse.runJob(request)).doesNotThrowAnyException();
+  }
+
   @Test
   void resentSubmitDoesNotRepeatTheCreationOfItsNamespace() throws Exception {
-    JobRequest request =
-        new JobRequest(
-                expandScript("CREATE NAMESPACE $N.sub; CREATE TABLE $N.sub.t AS SELECT 1 a"),
-                Map.of(),
-                warehouse.getUri())
-            .withSubmissionKey(namespace);
+    JobRequest request = createRequestWithANewNamespace();
     delayChange(1);
 
     assertThatThrownBy(() -> warehouse.runJob(request)).hasMessageContaining("HTTP 503");
