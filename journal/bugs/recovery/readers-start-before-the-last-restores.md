@@ -9,7 +9,12 @@ Their 226 reads took the store 10 s. The readers of a silent holder were release
 
 **Fix.** Readers that wait keep waiting until no restore is left, or for the reaction time plus the loss's longest finished restore (`AwaitedRestores`).
 
-RESULTS
+| The script, with two busy loops or other tests on its four cores | Direct reads | Requests | Seconds after the fault |
+| --- | --- | --- | --- |
+| Before, 2 runs | 226 and 235 | 722 and 769 | 27 and 28 |
+| After, 8 runs | 0 | 38 to 62 | 13 to 25 |
+
+The timed model (`losses 4`) prints the same 48 slowdowns before and after.
 
 **Cost.** If one of the last restores stalls, its readers start later by that bound. With more than 256 slots nothing changes, because one restore already exceeds the limit.
 A loss that is within the limit from the start still causes up to 256 direct reads at once.
