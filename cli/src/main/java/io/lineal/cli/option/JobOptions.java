@@ -123,7 +123,9 @@ public final class JobOptions {
         .toList();
   }
 
-  /** Either form of a setting on the command line overrides both forms in the configuration file. */
+  /**
+   * Either form of a setting on the command line overrides both forms in the configuration file.
+   */
   private Map<String, String> mergeSettings() {
     Map<String, String> values = Assignments.mergeValues(command, "--set", List.of());
     putSettings(values, Assignments.mergeValues(command, "--label", List.of()), pool, jobName);

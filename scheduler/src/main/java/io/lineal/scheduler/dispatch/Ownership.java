@@ -162,7 +162,10 @@ final class Ownership {
               || (!input.broadcast() && canReadAlignedInput(producer, tasks));
       if (!prefetched
           && (!replicas.isReadable(producer)
-              || !replicas.getStage(producer).getRestores().permitsDirectReads(run.attempt.getTaskCount()))) {
+              || !replicas
+                  .getStage(producer)
+                  .getRestores()
+                  .permitsDirectReads(run.attempt.getTaskCount()))) {
         return false;
       }
     }

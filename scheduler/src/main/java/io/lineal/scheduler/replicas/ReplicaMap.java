@@ -147,7 +147,9 @@ public final class ReplicaMap {
     int count = 0;
     for (StageAttempt input : run.attempt.getInputs()) {
       count +=
-          getStage(Objects.requireNonNull(run.job.findRun(input.stageId()))).getRestores().countDirectReads();
+          getStage(Objects.requireNonNull(run.job.findRun(input.stageId())))
+              .getRestores()
+              .countDirectReads();
     }
     return exceedsDirectReadLimit(
             count,

@@ -158,7 +158,11 @@ final class Restores {
   }
 
   private double estimateMillis(StageRun run, Segment segment) {
-    return replicas.getStage(run).getRestores().getTimes().estimateMillis(segment.sizes().sumBytes());
+    return replicas
+        .getStage(run)
+        .getRestores()
+        .getTimes()
+        .estimateMillis(segment.sizes().sumBytes());
   }
 
   private double getAgeMillis(PeerCopies.Copy restore) {
