@@ -26,9 +26,10 @@ class StoreOutageTest {
   private record Restore(long workerId, BatchId segment) {}
 
   private final ManualCluster cluster = new ManualCluster(12);
+  private String prefetchMode = "auto";
 
   private void submitTwoStages(Determinism producerClass) {
-    PlanBuilder plan = new PlanBuilder(960).setSetting("checkpoint", "always");
+    PlanBuilder plan = new PlanBuilder(960).setSetting("checkpoint", "always").setSetting("shuffle.prefetch", prefetchMode);
     plan.addStage(producerClass);
     plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
     cluster.submitJob(plan);
@@ -281,15 +282,8 @@ class StoreOutageTest {
 
   @Test
   void noOwnerStartsABatchBeforeTheLastTimelyRestore() {
-    PlanBuilder plan =
-        new PlanBuilder(960)
-            .setSetting("checkpoint", "always")
-            .setSetting("shuffle.prefetch", "always");
-    plan.addStage(DETERMINISTIC);
-    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
-    cluster.submitJob(plan);
-    cluster.completeStagesBelow(2);
-    cluster.completeCheckpoints();
+    prefetchMode = "always";
+    completeCheckpointedProducer();
     LongStream.rangeClosed(7, 12).forEach(cluster::disconnectWorker);
     cluster.advanceTime(250);
     cluster.answerCancellations();
