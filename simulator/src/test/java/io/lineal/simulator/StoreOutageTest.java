@@ -29,7 +29,10 @@ class StoreOutageTest {
   private String prefetchMode = "auto";
 
   private void submitTwoStages(Determinism producerClass) {
-    PlanBuilder plan = new PlanBuilder(960).setSetting("checkpoint", "always").setSetting("shuffle.prefetch", prefetchMode);
+    PlanBuilder plan =
+        new PlanBuilder(960)
+            .setSetting("checkpoint", "always")
+            .setSetting("shuffle.prefetch", prefetchMode);
     plan.addStage(producerClass);
     plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
     cluster.submitJob(plan);
