@@ -183,7 +183,7 @@ final class PinnedTables {
   }
 
   /** Omits copies of tables, whose markers lead to the transactions of the originals. */
-  PinnedVersions describeVersions() {
+  PinnedVersions describeVersions(PinnedViews views) {
     List<Marker> markers =
         firstUses.stream()
             .flatMap(use -> MarkerProperties.listMarkers(use.metadata()).stream())
@@ -200,6 +200,6 @@ final class PinnedTables {
             .filter(table -> table.metadata == null)
             .map(table -> table.catalog)
             .toList();
-    return new PinnedVersions(markers, new LoadedVersions(versions), missingTables);
+    return new PinnedVersions(markers, new LoadedVersions(versions), missingTables, views);
   }
 }

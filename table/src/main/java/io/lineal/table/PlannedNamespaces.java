@@ -33,6 +33,9 @@ final class PlannedNamespaces implements Metastore.Namespaces {
   /** By key, so a parent precedes its children. */
   private final TreeMap<String, Entry> entries = new TreeMap<>();
 
+  /** The missing namespaces that the directory of a new member creates. */
+  private final Set<String> implicitKeys = new HashSet<>();
+
   private boolean needsEarlyCreation;
   private final Set<String> earlyKeys = new HashSet<>();
 
@@ -97,8 +100,10 @@ final class PlannedNamespaces implements Metastore.Namespaces {
     if (!isImplicit() || (levels.size() > 1 && findProperties(levels.subList(0, 1)) == null)) {
       throw createUnknownPrefixException(identifier);
     }
-    // The directory of the new member creates the namespace.
     addMember(levels);
+    if (getEntry(levels).stored() == null) {
+      implicitKeys.add(CatalogNames.createKey(levels));
+    }
     entries.put(
         CatalogNames.createKey(levels),
         new Entry(
@@ -150,7 +155,9 @@ final class PlannedNamespaces implements Metastore.Namespaces {
       } else if (planned != null && stored != null && !planned.equals(stored)) {
         changes.add(
             new CatalogChange.UpdateNamespace(
-                entry.levels(), PropertyChange.compareProperties(stored, planned)));
+                entry.levels(),
+                PropertyChange.compareProperties(stored, planned),
+                !implicitKeys.contains(CatalogNames.createKey(entry.levels()))));
       }
     }
     return changes;

@@ -15,6 +15,7 @@ import io.lineal.table.catalog.IcebergViews;
 import io.lineal.table.iceberg.IcebergColumns;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,6 +53,7 @@ final class PlannedViews implements Metastore.Views {
 
   private final Set<String> requiredKeys = new HashSet<>();
   private final Set<ViewRead> reads = new LinkedHashSet<>();
+  private final Map<TableIdentifier, ViewMetadata> readVersions = new HashMap<>();
 
   /** The original name of each renamed view. */
   private final Map<String, String> sourceKeysByKey = new TreeMap<>();
@@ -83,12 +85,20 @@ final class PlannedViews implements Metastore.Views {
     Entry entry = getEntry(names.qualifyName(name));
     CatalogChange.ViewVersion version = IcebergViews.findVersion(entry.stored());
     if (version != null && !entry.isChanged()) {
+      readVersions.put(
+          CatalogNames.createIdentifier(entry.identifier()),
+          Objects.requireNonNull(entry.stored()));
       reads.add(
           new ViewRead(
               version,
               Objects.requireNonNull(findView(name)).digestQuery(),
               findAnnouncementRoot(entry)));
     }
+  }
+
+  PinnedViews describePinnedViews() {
+    return new PinnedViews(
+        Map.copyOf(readVersions), name -> resolver.getWarehouse().getClient().loadView(name));
   }
 
   @Override
@@ -168,6 +178,7 @@ final class PlannedViews implements Metastore.Views {
 
   @Override
   public void renameView(String name, String newName) {
+    requireView(name);
     setView(newName, Objects.requireNonNull(findView(name)));
     setView(name, null);
     String key = CatalogNames.createKey(names.qualifyName(name));
@@ -262,7 +273,8 @@ final class PlannedViews implements Metastore.Views {
             new CatalogChange.SetView(
                 chooseBackupName(source.identifier()),
                 null,
-                IcebergViews.readDefinition(source.identifier().getLast(), source.stored())));
+                IcebergViews.readDefinition(source.identifier().getLast(), source.stored()),
+                false));
       }
     }
     return backups;
@@ -299,7 +311,11 @@ final class PlannedViews implements Metastore.Views {
             entry.identifier(),
             Objects.requireNonNull(base),
             requiredKeys.contains(CatalogNames.createKey(entry.identifier())))
-        : new CatalogChange.SetView(entry.identifier(), base, entry.planned());
+        : new CatalogChange.SetView(
+            entry.identifier(),
+            base,
+            entry.planned(),
+            !sourceKeysByKey.containsKey(CatalogNames.createKey(entry.identifier())));
   }
 
   private Entry getEntry(List<String> parts) {

@@ -256,7 +256,7 @@ public final class WarehouseCatalog implements Catalog {
   }
 
   public PinnedVersions describePinnedVersions() {
-    return pinnedTables.describeVersions();
+    return pinnedTables.describeVersions(metastore.describePinnedViews());
   }
 
   @Override

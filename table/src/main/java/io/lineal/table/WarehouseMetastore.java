@@ -155,4 +155,8 @@ public final class WarehouseMetastore implements Metastore {
   boolean canLocateTable(String name) {
     return !names.isInWarehouse(name) || namespaces.canLocateTable(names.getNamespace(name));
   }
+
+  PinnedViews describePinnedViews() {
+    return views.describePinnedViews();
+  }
 }

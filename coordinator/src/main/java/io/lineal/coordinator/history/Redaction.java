@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.client.JobStatus;
 import io.lineal.core.Serialization;
+import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.TableCommit;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.planner.parser.LiteralMask;
@@ -97,7 +99,9 @@ public final class Redaction {
     root.withObjectProperty("metadata").put("redacted", isRedacted);
     ObjectNode parameters = root.withObject("/metadata/parameters");
     status.metadata().parameters().keySet().forEach(name -> parameters.put(name, REPLACEMENT));
-    replaceText(root, "error_message");
+    if (status.errorMessage() != null) {
+      root.put("error_message", redactError(status.errorMessage()));
+    }
     replaceText(root.path("progress"), "wait_message");
     root.path("timeline").forEach(event -> replaceText(event, "message"));
     for (JsonNode origin : root.path("stages").findParents("expression")) {
@@ -110,6 +114,15 @@ public final class Redaction {
           Serialization.JSON.valueToTree(renameFields(status.resultSchema(), isLiteralName)));
     }
     return Serialization.JSON.convertValue(root, JobStatus.class);
+  }
+
+  /** Keeps the notices of what the job has published, which {@link JobStatus#releasesKey} reads. */
+  private static String redactError(String message) {
+    return REPLACEMENT
+        + (message.contains(TableCommit.ABORT_NOTICE) ? " " + TableCommit.ABORT_NOTICE : "")
+        + (message.contains(CatalogChange.APPLIED_NOTICE)
+            ? CatalogChange.APPLIED_NOTICE + REPLACEMENT
+            : "");
   }
 
   /** Result files are read by position, at every level. */

@@ -7,6 +7,7 @@ import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.PlanScans;
+import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
@@ -17,6 +18,8 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
+import io.lineal.table.Warehouse;
+import io.lineal.table.catalog.ChangePreconditions;
 import io.lineal.table.commit.BatchManifests;
 import io.lineal.table.commit.InputLists;
 import io.lineal.table.commit.LegacyIntents;
@@ -201,6 +204,13 @@ final class TransactionTasks {
       throw new LinealException(
           ErrorCode.COMMIT_CONFLICT,
           "The state was restored without the job's tables, and the job may have been cancelled or have failed since the backup");
+    }
+    CatalogUpdate catalogUpdate = job.plan().catalogUpdate();
+    if (catalogUpdate != null && catalogUpdate.warehouse() != null) {
+      ChangePreconditions.checkChanges(
+          Warehouse.open(getJobStore(job), catalogUpdate.warehouse()).getClient(),
+          catalogUpdate.changes(),
+          command.earlierCommits());
     }
     List<TableScan> scans = PlanScans.listScans(job.plan());
     writeSkewGuard.admitTransaction(getJobStore(job), command, scans);

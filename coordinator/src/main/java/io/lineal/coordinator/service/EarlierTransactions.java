@@ -19,6 +19,7 @@ import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.table.LoadedVersions;
 import io.lineal.table.PinnedVersions;
+import io.lineal.table.PinnedViews;
 import io.lineal.table.SharedInputs;
 import io.lineal.table.commit.PendingCreations;
 import io.lineal.table.iceberg.MetadataCatalog;
@@ -65,6 +66,8 @@ final class EarlierTransactions {
    */
   private static final int MAX_PLANNING_COUNT = 5;
 
+  private static final int MAX_VIEW_PLANNING_COUNT = 50;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final TransactionContext context;
@@ -102,6 +105,7 @@ final class EarlierTransactions {
   Verdict planRequest(
       SharedInputs inputs, BiFunction<LoadedVersions, Consumer<PinnedVersions>, JobPlan> planner) {
     LoadedVersions preset = inputs.getVersions();
+    PinnedViews viewsBeforePreset = PinnedViews.NONE;
     Marker recovered = null;
     for (int planningCount = 1; ; planningCount++) {
       AtomicReference<PinnedVersions> pinned = new AtomicReference<>();
@@ -124,9 +128,11 @@ final class EarlierTransactions {
         }
       }
       // Checked before any wait, during which the tables would change.
-      boolean isStale =
-          (failure == null || failure.getCode().getCategory() != ErrorCode.Category.TRANSIENT)
-              && !versions.loadedVersions().isConsistent(preset);
+      boolean isDefinite =
+          failure == null || failure.getCode().getCategory() != ErrorCode.Category.TRANSIENT;
+      boolean isStale = isDefinite && !versions.loadedVersions().isConsistent(preset);
+      boolean hasStaleView =
+          isDefinite && hasStaleView(versions.views(), viewsBeforePreset, planningCount);
       // The tables of one transaction all have its marker, and are judged alike once it has ended.
       Set<String> newlyEndedUris = new HashSet<>();
       for (Marker marker : markers) {
@@ -159,9 +165,13 @@ final class EarlierTransactions {
                       && (recovery == Recovery.ENDED || marker.state() == Marker.State.PREPARED));
         }
       }
-      if (isStale) {
+      if (isStale || hasStaleView) {
         endedUris.addAll(newlyEndedUris);
-        preset = versions.loadedVersions().loadConsistentVersions();
+        viewsBeforePreset = hasStaleView ? PinnedViews.NONE : versions.views();
+        preset =
+            hasStaleView
+                ? inputs.getVersions()
+                : versions.loadedVersions().loadConsistentVersions();
         continue;
       }
       if (keyDigest == null && (plan == null || !streamTargets(plan).toList().isEmpty())) {
@@ -354,5 +364,17 @@ final class EarlierTransactions {
             .map(uri -> new TransactionDirectory(context.store(), uri).findOutcome())
             .takeWhile(outcome -> outcome != null && outcome.isCommitted())
             .count();
+  }
+
+  /** Later plannings ignore a replacement by the same query, as in a series of backfills. */
+  private static boolean hasStaleView(PinnedViews views, PinnedViews earlier, int planningCount) {
+    String name = views.findChangedView(earlier, planningCount < MAX_PLANNING_COUNT);
+    if (name != null && planningCount >= MAX_VIEW_PLANNING_COUNT) {
+      throw new LinealException(
+          ErrorCode.INPUT_CHANGED,
+          "The job was planned %d times, and the view %s has changed again meanwhile. Run the job again when that view is replaced less often"
+              .formatted(planningCount, name));
+    }
+    return name != null;
   }
 }

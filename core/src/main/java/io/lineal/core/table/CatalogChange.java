@@ -26,7 +26,9 @@ public sealed interface CatalogChange {
     }
   }
 
-  record UpdateNamespace(List<String> levels, PropertyChange properties) implements CatalogChange {
+  /** {@code mustExist} is false if the job's own table or view creates the namespace. */
+  record UpdateNamespace(List<String> levels, PropertyChange properties, boolean mustExist)
+      implements CatalogChange {
     @Override
     public String describeChange() {
       return "ALTER NAMESPACE " + String.join(".", levels);
@@ -71,8 +73,17 @@ public sealed interface CatalogChange {
     }
   }
 
-  /** Replaces the version {@code base} of a view, or creates the view if that is null. */
-  record SetView(List<String> identifier, @Nullable ViewVersion base, ViewDefinition definition)
+  /**
+   * Replaces the version {@code base} of a view, or creates the view if that is null.
+   *
+   * @param acceptsEqual whether another writer's version with this definition fulfills the change;
+   *     false for the copy of a renamed view, since two swaps are not one, and in a plan of 0.4.0
+   */
+  record SetView(
+      List<String> identifier,
+      @Nullable ViewVersion base,
+      ViewDefinition definition,
+      boolean acceptsEqual)
       implements CatalogChange {
     @Override
     public String describeChange() {

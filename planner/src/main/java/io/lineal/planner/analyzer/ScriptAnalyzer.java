@@ -323,7 +323,7 @@ public final class ScriptAnalyzer {
   }
 
   private void finishGroup(boolean endsScript) {
-    if (endsScript ? writes.hasAnyWrite() : writes.hasWrite(commitGroup)) {
+    if (endsScript || writes.hasWrite(commitGroup)) {
       tables.validateRenamedTables();
     }
     if (endsScript) {

@@ -92,10 +92,6 @@ final class WriteAnalyzer {
     return writes.stream().anyMatch(write -> write.commitGroup() == commitGroup);
   }
 
-  boolean hasAnyWrite() {
-    return !writes.isEmpty();
-  }
-
   boolean isEverRead(String tableName) {
     return dependencies.isEverRead(tableName);
   }

@@ -45,7 +45,8 @@ public interface CatalogClient {
   /** Succeeds if the namespace exists with these properties. */
   void createNamespace(Namespace namespace, Map<String, String> properties, ChangeContext context);
 
-  void updateNamespace(Namespace namespace, PropertyChange properties, ChangeContext context);
+  void updateNamespace(
+      Namespace namespace, PropertyChange properties, boolean mustExist, ChangeContext context);
 
   /** Removes an empty namespace; a missing one is no error. */
   void dropNamespace(Namespace namespace, ChangeContext context);

@@ -6,7 +6,6 @@ import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableCommit;
 import io.lineal.storage.Store;
-import io.lineal.table.commit.DefinitionChanges;
 import io.lineal.table.commit.TableChanges;
 import io.lineal.transaction.CommitBlockedException;
 import java.util.HashMap;
@@ -58,6 +57,10 @@ public final class CatalogUpdater {
       String progressDirectory,
       boolean isFirstAttempt,
       Runnable progressListener) {
+    // A job with commits was checked before them.
+    if (isFirstAttempt && commits.isEmpty() && changes.size() > 1) {
+      ChangePreconditions.checkChanges(client, changes, commits);
+    }
     for (int i = 0; i < changes.size(); i++) {
       try {
         ChangeContext context =
@@ -120,7 +123,10 @@ public final class CatalogUpdater {
               CatalogNames.createNamespace(creation.levels()), creation.properties(), context);
       case CatalogChange.UpdateNamespace update ->
           client.updateNamespace(
-              CatalogNames.createNamespace(update.levels()), update.properties(), context);
+              CatalogNames.createNamespace(update.levels()),
+              update.properties(),
+              update.mustExist(),
+              context);
       case CatalogChange.DropNamespace drop ->
           client.dropNamespace(CatalogNames.createNamespace(drop.levels()), context);
       case CatalogChange.RemoveTable removal ->
@@ -156,8 +162,7 @@ public final class CatalogUpdater {
         && (isFirstAttempt
             || (!hasTable(rename.destination(), uuid)
                 && laterChanges.stream().noneMatch(later -> movesTable(later, rename.name()))))) {
-      throw createConflict(
-          "another writer has dropped or renamed the table, or changed what the job read");
+      throw createConflict(ChangePreconditions.CHANGED_TABLE_CAUSE);
     }
   }
 
@@ -167,15 +172,13 @@ public final class CatalogUpdater {
     if (base == null) {
       return true;
     }
-    long sequenceNumber = base.lastSequenceNumber();
     Map<String, Long> snapshotIds = new HashMap<>(base.readRefs());
     for (TableCommit commit : commits) {
       if (commit.tableName().equalsIgnoreCase(rename.name())) {
-        sequenceNumber = Math.max(sequenceNumber, commit.sequenceNumber());
         commit.getChangedRefs().forEach(snapshotIds::replace);
       }
     }
-    return !DefinitionChanges.isRecreatedAfter(table, sequenceNumber)
+    return !ChangePreconditions.isRecreated(table, rename, commits)
         && snapshotIds.entrySet().stream()
             .allMatch(ref -> TableChanges.getSnapshotId(table, ref.getKey()) == ref.getValue());
   }
@@ -213,7 +216,9 @@ public final class CatalogUpdater {
       leadershipCheck.run();
       client.revokeViewRequests(change, context);
       // An earlier copy of the request may have applied meanwhile.
-      if (!IcebergViews.hasVersionOfJob(client.loadView(identifier), jobId)) {
+      ViewMetadata current = client.loadView(identifier);
+      if (!IcebergViews.hasVersionOfJob(current, jobId)
+          && !ChangePreconditions.isFulfilled(change, current)) {
         throw e;
       }
       withdrawClashingView(identifier, change, context);
@@ -249,14 +254,13 @@ public final class CatalogUpdater {
       ChangeContext context) {
     ViewMetadata current = client.loadView(identifier);
     if (IcebergViews.hasVersionOfJob(current, jobId)
+        || ChangePreconditions.isFulfilled(change, current)
         || (!isFirstAttempt
             && new ViewChange(change.identifier(), change.base(), false)
                 .isInHistory(client, jobId))) {
       return;
     }
-    if (!Objects.equals(IcebergViews.findVersion(current), change.base())) {
-      throw createConflict("another writer has created, changed or dropped the view");
-    }
+    checkNoConflict(ChangePreconditions.findSetConflict(change, current));
     if (current == null && client.openTable(identifier).loadMetadata() != null) {
       throw createConflict("another writer has created a table with that name");
     }
@@ -279,17 +283,14 @@ public final class CatalogUpdater {
       dropOwnView(identifier, current != null ? current : client.loadView(transit), context);
       return;
     }
-    if (current != null
-        && current.uuid().equals(base.uuid())
-        && current.currentVersionId() != base.versionId()) {
-      throw createConflict("another writer has changed the view");
-    }
-    if (isFirstAttempt
-        && drop.mustExist()
-        && (current == null || !current.uuid().equals(base.uuid()))) {
-      throw createConflict("another writer has dropped or renamed the view");
-    }
+    checkNoConflict(ChangePreconditions.findDropConflict(drop, current, isFirstAttempt));
     client.dropView(identifier, base, context);
+  }
+
+  private static void checkNoConflict(@Nullable String cause) {
+    if (cause != null) {
+      throw createConflict(cause);
+    }
   }
 
   private static LinealException createConflict(String cause) {

@@ -89,11 +89,16 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   @Override
   public void updateNamespace(
-      Namespace namespace, PropertyChange properties, ChangeContext context) {
+      Namespace namespace, PropertyChange properties, boolean mustExist, ChangeContext context) {
     openProperties(locateDirectory(namespace))
         .updateProperties(
             context,
-            existing -> properties.applyTo(Objects.requireNonNullElse(existing, Map.of())));
+            existing -> {
+              if (existing == null && mustExist && loadNamespace(namespace) == null) {
+                throw createConflict("Another job has dropped the namespace " + namespace);
+              }
+              return properties.applyTo(Objects.requireNonNullElse(existing, Map.of()));
+            });
   }
 
   @Override

@@ -131,7 +131,7 @@ public final class RestCatalogClient implements CatalogClient {
 
   @Override
   public void updateNamespace(
-      Namespace namespace, PropertyChange properties, ChangeContext context) {
+      Namespace namespace, PropertyChange properties, boolean mustExist, ChangeContext context) {
     new RequestRecords(context)
         .sendAtMostOnce(
             () -> {

@@ -298,7 +298,7 @@ class CatalogViewTest extends CatalogFixture {
         names.stream().map(name -> new ColumnDescription(name, DataType.INT, false, null)).toList();
     ViewDefinition view =
         new ViewDefinition(query, columns, names, null, List.of(namespace), Map.of());
-    applyChange(new CatalogChange.SetView(List.of(namespace, "w"), null, view), List.of());
+    applyChange(new CatalogChange.SetView(List.of(namespace, "w"), null, view, false), List.of());
   }
 
   @Test

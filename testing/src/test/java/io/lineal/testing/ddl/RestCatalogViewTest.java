@@ -102,6 +102,6 @@ class RestCatalogViewTest extends CatalogViewTest {
             defaultCatalog,
             defaultNamespace,
             Map.of());
-    applyChange(new CatalogChange.SetView(List.of(namespace, "w"), null, view), List.of());
+    applyChange(new CatalogChange.SetView(List.of(namespace, "w"), null, view, false), List.of());
   }
 }
