@@ -20,8 +20,10 @@ final class PermittedDirectories {
   /** The state of standalone runs, and the records of transactions, have other jobs' literals. */
   private static final Pattern STATE_DIRECTORY =
       Pattern.compile(
-          "/(_lineal|metadata/%s%s)/"
-              .formatted(JobLayout.JOB_DIRECTORY_PREFIX, JobLayout.GENERATED_JOB_ID));
+          "/(_lineal|metadata/%1$s|%1$s%2$s\\d+)/"
+              .formatted(
+                  JobLayout.JOB_DIRECTORY_PREFIX + JobLayout.GENERATED_JOB_ID,
+                  JobLayout.TRANSACTION));
 
   private final List<String> realUris;
   private final Map<Path, String> realUrisByDirectory = new ConcurrentHashMap<>();

@@ -29,8 +29,10 @@ public final class JobLayout {
   /** S3 serves 3,500 PUT and 5,500 GET requests per second for each prefix. */
   public static final int CHECKPOINT_PREFIX_COUNT = 16;
 
+  /** Between a job's directory and the index of one of its transactions. */
+  public static final String TRANSACTION = "/_transaction-";
+
   private static final String CHECKPOINTS = "/checkpoints";
-  private static final String TRANSACTION = "/_transaction-";
   private static final String RESULTS = "/results";
   private static final String SPLITS = "/splits";
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][\\w-]*");
