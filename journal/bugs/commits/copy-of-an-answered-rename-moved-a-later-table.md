@@ -4,7 +4,7 @@ Found by a model tester.
 
 - **Symptom.** A gateway sent the first request of `DROP TABLE t; ALTER TABLE t_new RENAME TO t` twice. The second copy arrived after the job, and moved the new `t` to `_lineal_JOB_0`. The next `INSERT` created another `t`, with 1 row instead of 101. With a copy of the `DELETE` too, the table left the catalog. `DROP VIEW` and plain renames had the same bug.
 - **Cause.** The intermediate name got a placeholder only after an unanswered request. A reply says nothing about other copies.
-- **Fix.** After an answered rename it gets one too, of the other kind: a view after a table, and a table after a view. They share names but no endpoint, so no copy of the job's own requests can remove it. It expires after an hour, and a later change in the namespace deletes it.
+- **Fix.** After an answered rename it gets one too, of the other kind: a view after a table, and a table after a view. They share names but no endpoint, so no copy of the job's own requests can remove it. It expires after an hour, and a later change in the namespace deletes it. [A later change](placeholders-blocked-a-namespace.md) creates it only when the name is reused.
 - **Test.** `ReusedNameTest` sends copies of all requests of five scripts, forwards and backwards, after the name was reused.
 
 ## No fix leaves the catalog clean

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -127,7 +128,7 @@ final class PlannedViews implements Metastore.Views {
 
   @Override
   public boolean isView(String name) {
-    return names.isInWarehouse(name) && hasView(names.qualifyName(name));
+    return names.isInWarehouse(name) && getEntry(names.qualifyName(name)).exists();
   }
 
   @Override
@@ -187,8 +188,22 @@ final class PlannedViews implements Metastore.Views {
         Objects.requireNonNullElse(sourceKeysByKey.remove(key), key));
   }
 
+  /** Returns whether a view has the name to which a table is to be renamed. */
   boolean hasView(List<String> identifier) {
-    return getEntry(identifier).exists();
+    return readIfRouted(
+        identifier.subList(0, identifier.size() - 1), () -> getEntry(identifier).exists(), false);
+  }
+
+  @Override
+  public List<String> listViewsToDrop(List<String> levels) {
+    return readIfRouted(levels, () -> listViews(levels), List.of());
+  }
+
+  private <T> T readIfRouted(List<String> levels, Supplier<T> reader, T fallback) {
+    return resolver
+        .getWarehouse()
+        .getClient()
+        .readViewsIfRouted(CatalogNames.createNamespace(levels), reader, fallback);
   }
 
   /** Throws if a view would have the name of a new table at that table's commit. */

@@ -3,9 +3,11 @@ package io.lineal.table;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.FaultyProxy;
 import io.lineal.fixtures.RestCatalogServer;
@@ -16,6 +18,7 @@ import io.lineal.table.iceberg.CreationRecords;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient;
 import io.lineal.testsupport.KnownIssue;
+import io.lineal.transaction.CreationAttempts;
 import io.lineal.transaction.StepResult;
 import io.lineal.transaction.TransactionOwner;
 import io.lineal.transaction.TransactionRecord;
@@ -145,6 +148,9 @@ class RestCreationTest {
         return;
       }
       assertThat(results.getFirst()).isInstanceOf(StepResult.Committed.class);
+      if (status == 0) {
+        assertThat(mayHaveAppliedTwice(record)).as("Store request %d", index).isFalse();
+      }
       checkEnd(record);
     }
   }
@@ -224,6 +230,55 @@ class RestCreationTest {
     cleanJob(record);
 
     assertThat(listTables()).doesNotContain("_lineal_new_");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "The replies to both the rename and the deletion of a [new REST table's](ddl.md#commits) intermediate name are lost, and the next attempt succeeds",
+      effect = "The first attempt's manifests stay as unreferenced files")
+  @ExpectedToFail(
+      value = "The rename may have applied, and another engine may have moved that table",
+      withExceptions = AssertionError.class)
+  void cleanupDeletesTheManifestsOfAnAttemptWhoseRevocationIsUnanswered() {
+    assertRevokedAttemptIsDeleted(false);
+  }
+
+  @Test
+  void cleanupDeletesTheManifestsOfARevokedAttempt() {
+    assertRevokedAttemptIsDeleted(true);
+  }
+
+  private void assertRevokedAttemptIsDeleted(boolean isDeletionAnswered) {
+    TransactionRecord record = createRecord(Rival.NONE);
+    fault =
+        (header, _, forwarder) -> {
+          if (header.startsWith("DELETE")) {
+            assertThatCode(forwarder::forwardRequest).doesNotThrowAnyException();
+          } else if (!isDeletionAnswered) {
+            remainingCount.set(0);
+          }
+          return FaultyProxy.createErrorReply(504, "");
+        };
+    remainingCount.set(1);
+    runLeader(warehouse.store, record);
+    runLeader(warehouse.store, record);
+    TableTarget target = record.updates().getFirst().target();
+
+    cleanJob(record);
+
+    assertThat(warehouse.listFiles(target.location()))
+        .filteredOn(uri -> uri.contains("/snap-"))
+        .hasSize(1);
+  }
+
+  /** Cleanup then keeps the metadata files of all attempts. */
+  private boolean mayHaveAppliedTwice(TransactionRecord record) {
+    String directoryUri =
+        JobLayout.getMetadataDirectory(record.updates().getFirst().target(), record.job().jobId());
+    return CreationAttempts.mayHaveAppliedTwice(
+        warehouse.listFiles(directoryUri).stream().map(Uris::getFileName));
   }
 
   private StepResult interruptRequest(int index, Interruption interruption, Rival rival)

@@ -86,9 +86,13 @@ public final class CreationAttempts {
       // denial, the token may be unable to drop the transit table, whose files must then stay.
       throw e.getCode() == ErrorCode.ACCESS_DENIED ? e : e.copyAsUnapplied();
     }
-    if (isCreated && isNeeded.getAsBoolean() && !isRevoked(transitName)) {
+    if (isCreated && isNeeded.getAsBoolean()) {
+      // Before the check, so that either the sender or its revoker deletes the mark again.
       markSent(transitName);
-      return true;
+      if (!isRevoked(transitName)) {
+        return true;
+      }
+      markUnapplied(transitName);
     }
     revokeAttempt(transitName);
     return false;

@@ -7,6 +7,7 @@ import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.FreedNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,7 @@ final class CommitExecutor {
   private final CatalogProgress catalogProgress;
   private final Runnable leadershipCheck;
   private final VolumeTasks volumeTasks;
+  private final PlaceholderSweeper placeholderSweeper;
   private final Map<String, Long> catalogRequestIdsByJobId = new ConcurrentHashMap<>();
   private final Map<Thread, WriteFailure> runningSteps = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable WriteFailure> lastWriteFailure = new AtomicReference<>();
@@ -57,6 +59,9 @@ final class CommitExecutor {
     this.timeouts = timeouts;
     this.leadershipCheck = leadershipCheck;
     this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
+    // The placeholders expire by the wall clock, which may lag.
+    this.placeholderSweeper =
+        new PlaceholderSweeper(term, context.store(), FreedNames.RETENTION.plusSeconds(5));
   }
 
   void checkVolumes(Command.CheckVolumes check) {
@@ -126,7 +131,11 @@ final class CommitExecutor {
         Stream.concat(
             Stream.ofNullable(CatalogTasks.getUpdate(update).warehouse()),
             update.job().listTargets().stream().map(TableTarget::getAddress)),
-        () -> catalogTasks.updateCatalog(update));
+        () -> {
+          Event event = catalogTasks.updateCatalog(update);
+          placeholderSweeper.scheduleSweep(CatalogTasks.getUpdate(update));
+          return event;
+        });
   }
 
   /** Keeps the threads that still run a step of an ended job from sending further changes. */

@@ -61,6 +61,9 @@ public interface Metastore {
 
     List<String> listViews(List<String> levels);
 
+    /** Like {@link #listViews}, for DROP NAMESPACE, which needs no working view endpoints. */
+    List<String> listViewsToDrop(List<String> levels);
+
     /** Notes that a query uses the view. One that the script has defined does not count. */
     void recordRead(String name);
 

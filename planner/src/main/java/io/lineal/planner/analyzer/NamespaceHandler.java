@@ -47,7 +47,7 @@ record NamespaceHandler(NameResolver names, Consumer<Statement> statementHandler
     List<String> levels = resolveChanged(name);
     SqlParserPos position = name.getParserPosition();
     List<Statement.Definition> drops = new ArrayList<>();
-    for (String view : names.getMetastore().getViews().listViews(levels)) {
+    for (String view : names.getMetastore().getViews().listViewsToDrop(levels)) {
       drops.add(new ViewStatement.Drop(name.plus(view, position), false));
     }
     for (String table : names.getMetastore().getTables().listTables(levels)) {

@@ -6,6 +6,7 @@ import io.lineal.table.iceberg.MetadataCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
@@ -80,6 +81,17 @@ public interface CatalogClient {
   default void guardNames(
       CatalogChange change, List<CatalogChange> laterChanges, String jobId, Runnable action) {
     action.run();
+  }
+
+  /** Deletes the expired placeholders of the namespaces in which {@code changes} free a name. */
+  default void deleteExpiredPlaceholders(List<CatalogChange> changes) {}
+
+  /**
+   * Runs {@code reader} before a change that the catalog itself refuses if a view is in its way.
+   * Returns {@code fallback} if a gateway forwards no request for the views of {@code namespace}.
+   */
+  default <T> T readViewsIfRouted(Namespace namespace, Supplier<T> reader, T fallback) {
+    return reader.get();
   }
 
   List<String> listViews(Namespace namespace);

@@ -4,9 +4,12 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.table.iceberg.NameReservations;
+import io.lineal.table.iceberg.OptionalRequests;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +21,22 @@ record NameSwaps(RestCatalogClient client, String jobId) {
 
   /** Runs {@code action}, which applies {@code change}. */
   void applyChange(CatalogChange change, List<CatalogChange> laterChanges, Runnable action) {
-    TableIdentifier source = findSource(change);
-    if (source == null) {
+    TableIdentifier source = findFreedName(client, change);
+    if (source == null || change instanceof CatalogChange.DropView) {
       action.run();
       return;
     }
+    TableIdentifier destination = findDestination(change);
     // Listed first, because a swap that starts after this change needs its reservation.
     List<TableIdentifier> obsoleteReservations =
-        Stream.concat(Stream.of(source), Stream.ofNullable(findDestination(change)))
-            .flatMap(this::listReservations)
-            .toList();
-    TableIdentifier reservation =
-        TableIdentifier.of(source.namespace(), NameReservations.formatName(source.name(), jobId));
-    boolean isSwap = laterChanges.stream().anyMatch(later -> source.equals(findDestination(later)));
+        listReservations(Stream.concat(Stream.of(source), Stream.ofNullable(destination)));
+    TableIdentifier reservation = formatReservation(source);
+    boolean isSwap = isFilled(source, laterChanges);
     if (isSwap) {
-      var _ = Placeholders.isCreated(new Placeholders(client).createTable(reservation, Map.of()));
+      var _ =
+          OptionalRequests.sendRequest(
+              client.formatUrl(source.namespace()),
+              () -> client.createPlaceholderTable(reservation));
     }
     try {
       action.run();
@@ -45,17 +49,31 @@ record NameSwaps(RestCatalogClient client, String jobId) {
       }
       throw e;
     }
+    // A later change of this job can reserve the name again.
+    if (destination != null
+        && obsoleteReservations.contains(formatReservation(destination))
+        && !isFilled(destination, laterChanges)) {
+      client
+          .openFreedNames(destination.namespace())
+          .recordRelease(formatReservation(destination).name());
+    }
     obsoleteReservations.stream()
         .filter(obsolete -> !isSwap || !obsolete.equals(reservation))
         .forEach(this::deleteReservation);
   }
 
-  private @Nullable TableIdentifier findSource(CatalogChange change) {
+  /** Returns the name of the table or view that {@code change} drops or renames. */
+  static @Nullable TableIdentifier findFreedName(RestCatalogClient client, CatalogChange change) {
     return switch (change) {
       case CatalogChange.RemoveTable removal -> client.parseAddress(removal.address());
       case CatalogChange.RenameTable rename -> CatalogNames.createIdentifier(rename.source());
+      case CatalogChange.DropView drop -> CatalogNames.createIdentifier(drop.identifier());
       default -> null;
     };
+  }
+
+  private static boolean isFilled(TableIdentifier name, List<CatalogChange> changes) {
+    return changes.stream().anyMatch(change -> name.equals(findDestination(change)));
   }
 
   private static @Nullable TableIdentifier findDestination(CatalogChange change) {
@@ -64,9 +82,22 @@ record NameSwaps(RestCatalogClient client, String jobId) {
         : null;
   }
 
-  private Stream<TableIdentifier> listReservations(TableIdentifier table) {
-    return NameReservations.listReservations(client.openTable(table)).stream()
-        .map(name -> TableIdentifier.of(table.namespace(), name));
+  private List<TableIdentifier> listReservations(Stream<TableIdentifier> tables) {
+    Map<Namespace, List<String>> namesByNamespace = new HashMap<>();
+    return tables
+        .flatMap(
+            table ->
+                namesByNamespace
+                    .computeIfAbsent(
+                        table.namespace(), _ -> client.openTable(table).listSiblingNames())
+                    .stream()
+                    .filter(name -> NameReservations.isReservation(name, table.name()))
+                    .map(name -> TableIdentifier.of(table.namespace(), name)))
+        .toList();
+  }
+
+  private TableIdentifier formatReservation(TableIdentifier table) {
+    return TableIdentifier.of(table.namespace(), NameReservations.formatName(table.name(), jobId));
   }
 
   /** One that remains has no effect until the name is free, and whoever frees it tries again. */
@@ -81,7 +112,10 @@ record NameSwaps(RestCatalogClient client, String jobId) {
       TableIdentifier released =
           TableIdentifier.of(
               reservation.namespace(), NameReservations.formatReleasedName(reservation.name()));
-      if (!Placeholders.isCreated(client.sendRename("tables", reservation, released))) {
+      if (!OptionalRequests.sendRequest(
+              client.formatUrl(reservation.namespace()),
+              () -> client.sendRename("tables", reservation, released))
+          .isSuccess()) {
         LOGGER.log(System.Logger.Level.WARNING, "Keeping a name's reservation: " + e.getMessage());
       }
     }

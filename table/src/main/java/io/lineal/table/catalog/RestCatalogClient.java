@@ -1,7 +1,6 @@
 package io.lineal.table.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -10,7 +9,10 @@ import io.lineal.core.table.PropertyChange;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.CreationRecords;
 import io.lineal.table.iceberg.DroppedTables;
+import io.lineal.table.iceberg.FreedNames;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.OptionalRequests;
+import io.lineal.table.iceberg.Placeholders;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient;
 import io.lineal.table.iceberg.RestClient.Meaning;
@@ -18,7 +20,6 @@ import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.table.iceberg.RestPages;
 import io.lineal.table.iceberg.VendedCredentials;
 import io.lineal.transaction.CreationAttempts;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -98,6 +99,7 @@ public final class RestCatalogClient implements CatalogClient {
         .path("properties")
         .properties()
         .forEach(entry -> properties.put(entry.getKey(), entry.getValue().asText()));
+    properties.keySet().removeIf(key -> key.startsWith(FreedNames.PROPERTY_PREFIX));
     return properties;
   }
 
@@ -120,7 +122,7 @@ public final class RestCatalogClient implements CatalogClient {
         };
     Supplier<Response> request =
         () ->
-            postJson(
+            RestClient.postJson(
                 prefixUrl + "namespaces",
                 Map.of("namespace", namespace.levels(), "properties", properties));
     new RequestRecords(context)
@@ -139,7 +141,7 @@ public final class RestCatalogClient implements CatalogClient {
               return existing == null || !existing.equals(properties.applyTo(existing));
             },
             () ->
-                postJson(
+                RestClient.postJson(
                     formatUrl(namespace) + "/properties",
                     Map.of("updates", properties.updates(), "removals", properties.removals())))
         .ifPresent(RestCatalogClient::checkApplied);
@@ -153,7 +155,8 @@ public final class RestCatalogClient implements CatalogClient {
         deleteResource(formatUrl(TableIdentifier.of(namespace, name), "tables"));
       }
     }
-    for (String name : listNames(namespace, "views")) {
+    for (String name :
+        readViewsIfRouted(namespace, () -> listNames(namespace, "views"), List.<String>of())) {
       if (isHiddenView(namespace, name)) {
         context.leadershipCheck().run();
         deleteView(TableIdentifier.of(namespace, name));
@@ -190,7 +193,12 @@ public final class RestCatalogClient implements CatalogClient {
   private boolean isHiddenView(Namespace namespace, String name) {
     return TransitName.hasJobId(name)
         || (TransitName.matchesName(name)
-            && new Placeholders(this).hasPlaceholderView(TableIdentifier.of(namespace, name)));
+            && hasPlaceholderView(TableIdentifier.of(namespace, name)));
+  }
+
+  boolean hasPlaceholderView(TableIdentifier identifier) {
+    ViewMetadata view = loadView(identifier);
+    return view != null && view.properties().containsKey(Placeholders.PROPERTY);
   }
 
   @Override
@@ -228,13 +236,36 @@ public final class RestCatalogClient implements CatalogClient {
     TransitName transit = new TransitName(this, context, source);
     transit.checkNotUndone(
         () -> Optional.ofNullable(openTable(source).loadMetadata()).filter(isExpected).isPresent());
-    return transit.moveTable(isExpected, name -> renameObject("tables", name, destination));
+    FreedNames freedNames = openFreedNames(destination.namespace());
+    freedNames.fenceName("tables", destination.name());
+    boolean isMoved =
+        transit.moveTable(isExpected, name -> renameObject("tables", name, destination));
+    freedNames.renewFence("tables", destination.name());
+    return isMoved;
   }
 
   @Override
   public void guardNames(
       CatalogChange change, List<CatalogChange> laterChanges, String jobId, Runnable action) {
     new NameSwaps(this, jobId).applyChange(change, laterChanges, action);
+  }
+
+  @Override
+  public void deleteExpiredPlaceholders(List<CatalogChange> changes) {
+    changes.stream()
+        .flatMap(change -> Stream.ofNullable(NameSwaps.findFreedName(this, change)))
+        .map(TableIdentifier::namespace)
+        .distinct()
+        .forEach(namespace -> openFreedNames(namespace).deleteExpired());
+  }
+
+  FreedNames openFreedNames(Namespace namespace) {
+    return new FreedNames(formatUrl(namespace));
+  }
+
+  Response createPlaceholderTable(TableIdentifier identifier) {
+    return new Placeholders(formatUrl(identifier.namespace()))
+        .createTable(identifier.name(), Map.of());
   }
 
   TableIdentifier parseAddress(String tableUrl) {
@@ -255,7 +286,7 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   Response sendRename(String kind, TableIdentifier source, TableIdentifier destination) {
-    return postJson(
+    return RestClient.postJson(
         prefixUrl + kind + "/rename",
         Map.of(
             "source", describeIdentifier(source), "destination", describeIdentifier(destination)));
@@ -263,13 +294,18 @@ public final class RestCatalogClient implements CatalogClient {
 
   void registerTable(TableIdentifier identifier, String metadataLocation) {
     checkApplied(
-        postJson(
+        RestClient.postJson(
             formatUrl(identifier.namespace()) + "/register",
             Map.of("name", identifier.name(), "metadata-location", metadataLocation)));
   }
 
   boolean advertisesEndpoint(Endpoint endpoint) {
     return endpoints.contains(endpoint);
+  }
+
+  @Override
+  public <T> T readViewsIfRouted(Namespace namespace, Supplier<T> reader, T fallback) {
+    return OptionalRequests.readViewsIfRouted(formatUrl(namespace), reader, fallback);
   }
 
   @Override
@@ -311,7 +347,10 @@ public final class RestCatalogClient implements CatalogClient {
       ChangeContext context) {
     RestViewWriter writer = new RestViewWriter(this, identifier, context);
     if (base == null) {
+      FreedNames freedNames = openFreedNames(identifier.namespace());
+      freedNames.fenceName("views", identifier.name());
       writer.createView(updated);
+      freedNames.renewFence("views", identifier.name());
     } else {
       writer.replaceView(base, updated);
     }
@@ -371,11 +410,6 @@ public final class RestCatalogClient implements CatalogClient {
   private List<JsonNode> listEntries(String url, String field, Endpoint endpoint) {
     Response response = fetchIfPresent(url, endpoint);
     return response == null ? List.of() : RestPages.readEntries(response, field);
-  }
-
-  static Response postJson(String url, Map<String, Object> request) {
-    return RestClient.postRequest(
-        url, Serialization.JSON.valueToTree(request).toString().getBytes(StandardCharsets.UTF_8));
   }
 
   static void deleteResource(String url) {

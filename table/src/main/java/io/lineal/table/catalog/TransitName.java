@@ -2,10 +2,11 @@ package io.lineal.table.catalog;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.table.iceberg.FreedNames;
+import io.lineal.table.iceberg.Placeholders;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestClient.Response;
 import io.lineal.transaction.CommitBlockedException;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -14,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A delayed request that frees this name would also remove its placeholder. A table therefore
  * leaves such a name by a rename to the next transit name, which is protected in the same way.
  *
- * <p>A reply does not prove that a gateway has no second copy, so after an answered rename this
- * name gets one of the expiring {@link Placeholders}.
+ * <p>A reply does not prove that a gateway has no second copy, so an answered rename is recorded in
+ * the namespace's {@link FreedNames}.
  */
 final class TransitName {
   private static final String PREFIX = "_lineal_";
@@ -187,11 +189,17 @@ final class TransitName {
       occupyIfUnanswered();
       if (!requests.hasUnansweredRequest()
           && (response != null || isMoved || context.hasStep(ChangeContext.Step.IN_TRANSIT))
-          && !new Placeholders(client).tryOccupyName(identifier, kind)
-          && loader.apply(identifier) != null) {
-        // The repetition gives the object its name back.
-        throw new LinealException(
-            ErrorCode.STORE_UNAVAILABLE, "a second copy of the rename has moved a later object");
+          && (kind.equals("views") || client.advertisesEndpoint(Endpoint.V1_CREATE_VIEW))) {
+        // A source that is a transit name is about to get its own placeholder.
+        BooleanSupplier isReused = () -> !source.equals(origin) || loader.apply(source) != null;
+        client
+            .openFreedNames(source.namespace())
+            .recordName(kind, source.name(), identifier.name(), isReused);
+        if (loader.apply(identifier) != null) {
+          // The repetition gives the object its name back.
+          throw new LinealException(
+              ErrorCode.STORE_UNAVAILABLE, "a second copy of the rename has moved a later object");
+        }
       }
     } catch (LinealException e) {
       throw CatalogUpdater.replaceMessage(
@@ -233,8 +241,8 @@ final class TransitName {
   private void occupyIfUnanswered() {
     if (requests.hasUnansweredRequest()
         && !Placeholders.isPlaceholder(client.openTable(identifier).loadMetadata())
-        && !new Placeholders(client).hasPlaceholderView(identifier)) {
-      RestCatalogClient.checkApplied(new Placeholders(client).createTable(identifier, Map.of()));
+        && !client.hasPlaceholderView(identifier)) {
+      RestCatalogClient.checkApplied(client.createPlaceholderTable(identifier));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.lineal.table.iceberg;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.transaction.CommitBlockedException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -26,15 +27,24 @@ public final class NameReservations {
     return reservationName.replaceFirst("reserved", "released");
   }
 
-  /** Returns the names of all jobs' reservations for the name of {@code table}. */
-  public static List<String> listReservations(RestCatalog table) {
-    String prefix = formatPrefix(table.getName());
-    return table.listSiblingNames().stream().filter(name -> name.startsWith(prefix)).toList();
+  /** Returns whether {@code name} is that of any job's reservation for {@code tableName}. */
+  public static boolean isReservation(String name, String tableName) {
+    return name.startsWith(formatPrefix(tableName));
   }
 
   /** Must follow the load that has found {@code missingTable} missing. */
   public static void checkUnreserved(RestCatalog missingTable) {
-    List<String> names = listReservations(missingTable);
+    List<String> names = new ArrayList<>(missingTable.listSiblingNames());
+    names.removeIf(name -> !isReservation(name, missingTable.getName()));
+    if (!names.isEmpty()) {
+      // A gateway's second copy of a creation can restore the reservation of an ended swap.
+      String namespaceUrl = missingTable.getNamespaceUrl();
+      for (String name : new FreedNames(namespaceUrl).loadReleasedReservations()) {
+        if (names.remove(name)) {
+          var _ = new Placeholders(namespaceUrl).tryDelete("tables", name);
+        }
+      }
+    }
     if (!names.isEmpty()) {
       throw new CommitBlockedException(
           ErrorCode.COMMIT_CONFLICT,

@@ -131,15 +131,12 @@ public final class RestCatalog implements MetadataCatalog {
   }
 
   /** Returns the tables of this namespace, or none if the catalog or the token lists none. */
-  List<String> listSiblingNames() {
-    Response response = RestClient.fetchResource(getNamespaceUrl() + "/tables");
-    if (response.status() == 403 || response.getMeaning() == RestClient.Meaning.REFUSAL) {
-      return List.of();
-    }
+  public List<String> listSiblingNames() {
     try {
-      return RestPages.readEntries(response, "identifiers").stream()
-          .map(identifier -> identifier.path("name").asText())
-          .toList();
+      Response response =
+          OptionalRequests.sendRequest(
+              getNamespaceUrl(), () -> RestClient.fetchResource(getNamespaceUrl() + "/tables"));
+      return response.isSuccess() ? RestPages.readNames(response) : List.of();
     } catch (LinealException e) {
       throw CommitBlockedException.translateReadFailure(e);
     }

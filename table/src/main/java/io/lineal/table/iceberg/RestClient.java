@@ -11,6 +11,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -238,6 +239,11 @@ public final class RestClient {
 
   public static Response postRequest(String url, byte[] body) {
     return sendWithRenewal("POST", url, body, Map.of());
+  }
+
+  public static Response postJson(String url, Map<String, Object> request) {
+    return postRequest(
+        url, Serialization.JSON.valueToTree(request).toString().getBytes(StandardCharsets.UTF_8));
   }
 
   public static Response deleteResource(String url) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One of the {@link CreationAttempts} of a table in a REST catalog. */
 public final class RestCreation {
   private final RestCatalog catalog;
+  private final FreedNames freedNames;
   private final CreationAttempts attempts;
   private final BooleanSupplier hasOutcome;
   private List<String> namespaceLevels = List.of();
@@ -23,6 +24,7 @@ public final class RestCreation {
   /** {@code hasOutcome} tells whether the transaction has ended. */
   public RestCreation(RestCatalog catalog, CreationAttempts attempts, BooleanSupplier hasOutcome) {
     this.catalog = catalog;
+    this.freedNames = new FreedNames(catalog.getNamespaceUrl());
     this.attempts = attempts;
     this.hasOutcome = hasOutcome;
   }
@@ -31,6 +33,11 @@ public final class RestCreation {
   public TableMetadata stageTable(TableMetadata table) {
     TableMetadata staged = catalog.stageTable(table);
     namespaceLevels = catalog.loadNamespaceLevels();
+    try {
+      freedNames.fenceName("tables", catalog.getName());
+    } catch (LinealException e) {
+      throw CommitBlockedException.translateReadFailure(e);
+    }
     if (!TransitTable.canRename(catalog, namespaceLevels)) {
       return staged;
     }
@@ -43,9 +50,14 @@ public final class RestCreation {
 
   /** Has the contract of {@link MetadataCatalog#tryCommit}. */
   public boolean tryCommit(TableMetadata table, Predicate<TableMetadata> hasChange) {
-    return transit == null
-        ? tryCreateDirectly(table, hasChange)
-        : tryCreateAndRename(transit, table, hasChange);
+    boolean isCreated =
+        transit == null
+            ? tryCreateDirectly(table, hasChange)
+            : tryCreateAndRename(transit, table, hasChange);
+    if (isCreated) {
+      freedNames.renewFence("tables", catalog.getName());
+    }
+    return isCreated;
   }
 
   private boolean tryCreateAndRename(

@@ -30,6 +30,13 @@ public final class RestPages {
     }
   }
 
+  /** Returns the names in a listing of tables or views. */
+  static List<String> readNames(Response firstPage) {
+    return readEntries(firstPage, "identifiers").stream()
+        .map(identifier -> identifier.path("name").asText())
+        .toList();
+  }
+
   /** Throws unless {@code response} is a success with a JSON object. */
   public static JsonNode parsePage(Response response) {
     String body = response.getSuccessBody();

@@ -31,7 +31,7 @@ class CatalogUpdateFaultTest extends CatalogFixture {
   }
 
   static IntStream listFailingChanges() {
-    return IntStream.rangeClosed(1, 26);
+    return IntStream.rangeClosed(1, 35);
   }
 
   /** The last change drops the namespace; see {@link DelayedCatalogRequestTest} for its failure. */
@@ -47,7 +47,7 @@ class CatalogUpdateFaultTest extends CatalogFixture {
           boolean isChange =
               request.method().equals("DELETE")
                   || (request.method().equals("POST")
-                      && request.path().matches(".*/(rename|views)"))
+                      && request.path().matches(".*/(rename|views|properties)"))
                   // A placeholder or a reservation.
                   || (request.method().equals("POST")
                       && request.path().endsWith("/tables")
@@ -61,14 +61,15 @@ class CatalogUpdateFaultTest extends CatalogFixture {
         CREATE TABLE d AS SELECT 4 x; DROP TABLE c; ALTER TABLE d RENAME TO c;
         DROP VIEW old; CREATE VIEW v AS SELECT a.x a, b.x b, c.x c FROM a, b, c; DROP NAMESPACE $N.sub""");
 
-    // The update has 27 requests. A repetition may request a reservation or a placeholder again,
+    // The update has 36 requests. A repetition may send a reservation or a property again,
     // and a table whose move from its own name was not answered passes a second transit name.
     int expectedCount =
         switch (failingChange) {
-          case 5, 9, 18 -> 31;
-          case 12, 13, 21 -> 30;
-          case 6, 7, 10, 11, 16, 19, 20, 24, 25 -> 29;
-          default -> 28;
+          case 18, 29 -> 41;
+          case 5, 11, 15, 24 -> 40;
+          case 10, 14, 22, 33 -> 39;
+          case 6, 7, 9, 12, 13, 17, 21, 25, 26, 28, 32, 34 -> 38;
+          default -> 37;
         };
     assertThat(changeCount).hasValue(expectedCount);
     assertThat(readRows("TABLE v")).containsExactly("2|1|4");

@@ -2,64 +2,71 @@ package io.lineal.testing.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.FaultyProxy;
-import io.lineal.testsupport.KnownIssue;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A gateway or a token refuses an endpoint that only placeholders and reservations need. */
 class RefusedEndpointTest extends GatewayFixture {
   private static final int MAX_REFUSAL_COUNT = 8;
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A gateway always answers a REST catalog's advertised view endpoints with a plain 404 or 405, or the listing or creation of tables with 401",
-      effect = "[Drops or swaps](ddl.md#commits) of tables fail, which release 0.4.0 ran")
-  @ExpectedToFail(
-      value = "A reply without the catalog's error body counts as a transient fault",
-      withExceptions = {AssertionError.class, LinealException.class})
   void swapNeedsNoViewEndpoints() {
     assertSwapSucceeds("\\S+ \\S+/views.*", 404);
   }
 
   @Test
-  @KnownIssue.SameAs("swapNeedsNoViewEndpoints")
-  @ExpectedToFail(
-      value = "The search for reservations lists the tables",
-      withExceptions = {AssertionError.class, LinealException.class})
   void swapNeedsNoTableListing() {
     assertSwapSucceeds("GET \\S+/tables[ ?].*", 401);
   }
 
   @Test
-  @KnownIssue.SameAs("swapNeedsNoViewEndpoints")
-  @ExpectedToFail(
-      value = "Only a 403 or the catalog's own refusal omits the reservation",
-      withExceptions = {AssertionError.class, LinealException.class})
   void swapNeedsNoTableCreation() {
     assertSwapSucceeds("POST \\S+/tables[ ?].*", 401);
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A token that may create views but not drop them [drops a REST table](ddl.md#commits), and then its namespace",
-      effect = "`DROP NAMESPACE` fails, until another token drops the placeholder `_lineal_JOB_N`")
-  @ExpectedToFail(
-      value = "The placeholder of a dropped table is a view",
-      withExceptions = LinealException.class)
-  void tokenThatDropsNoViewsDropsAnEmptiedNamespace() {
+  @ParameterizedTest
+  @CsvSource({"\\S+ \\S+/views.*, 405", "POST \\S+/properties .*, 401"})
+  void namesAreReusedAndDroppedWithoutTheEndpoint(String requestPattern, int status) {
     runJob("CREATE TABLE t AS SELECT 1 a");
+    gateway.setInterceptor(
+        (header, _, _) ->
+            header.matches("(?s)" + requestPattern)
+                ? FaultyProxy.createErrorReply(status, "")
+                : null);
+
+    runJob("ALTER TABLE t RENAME TO u");
+    runJob("CREATE TABLE t AS SELECT 2 a");
+
+    assertThat(readRows("SELECT * FROM u, t")).containsExactly("1|2");
+    runJob("DROP NAMESPACE $N CASCADE");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TABLE, views, false",
+    "TABLE, views, true",
+    "VIEW, tables, false",
+    "VIEW, tables, true"
+  })
+  void tokenThatDropsOneKindDropsAnEmptiedNamespace(
+      String kind, String forbiddenKind, boolean reusesName) {
+    String creation = "CREATE %s t AS SELECT 1 a".formatted(kind);
+    String drop = "DROP %s t".formatted(kind);
+    runJob(creation);
     server.setGate(
         request ->
-            request.method().equals("DELETE") && request.path().contains("/views/") ? 403 : 0);
-    runJob("DROP TABLE t");
+            request.method().equals("DELETE") && request.path().contains("/" + forbiddenKind + "/")
+                ? 403
+                : 0);
+    runJob(drop);
+    if (reusesName) {
+      runJob(creation);
+      runJob(drop);
+    }
 
     runJob("DROP NAMESPACE $N");
 

@@ -26,14 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name of a REST catalog passes from one object to another. */
-class ReusedNameTest extends GatewayFixture {
-  private static final String TABLES =
-      "CREATE TABLE t AS SELECT 1 a; CREATE TABLE t_new AS SELECT 2 a";
-  private static final String CATALOG_ERROR =
-      "{\"error\": {\"message\": \"injected\", \"type\": \"Error\"}}";
-
-  private record RecordedRequest(RestCatalogServer.Request request, byte[] body) {}
-
+class ReusedNameTest extends RequestCopyFixture {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -72,7 +65,7 @@ class ReusedNameTest extends GatewayFixture {
         (header, body, _) -> {
           if (header.contains("/tables/rename")) {
             renames.add(parseRequest(header, body));
-          } else if (header.matches("(?s)POST \\S+/views .*") && !hasRun.getAndSet(true)) {
+          } else if (header.matches("(?s)POST \\S+/properties .*") && !hasRun.getAndSet(true)) {
             otherEngine.runJob(expandScript("ALTER TABLE t_new RENAME TO t"));
             assertThatCode(() -> sendCopies(renames.subList(0, 1))).doesNotThrowAnyException();
           }
@@ -124,15 +117,6 @@ class ReusedNameTest extends GatewayFixture {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A gateway sends a second copy of the request that [reserves a swapped REST name](ddl.md#commits), after a later job has dropped that table",
-      effect =
-          "Creating the table fails with `COMMIT_CONFLICT`, until the `DROP TABLE` that the error names")
-  @ExpectedToFail(
-      value = "A reservation does not show whether its swap has ended",
-      withExceptions = AssertionError.class)
   void copyOfAReservationDoesNotReserveAFreeName() throws Exception {
     runJob(TABLES);
     List<RecordedRequest> creations =
@@ -179,38 +163,6 @@ class ReusedNameTest extends GatewayFixture {
   }
 
   @Test
-  void singleFailureOfTheCatalogDoesNotOmitThePlaceholder() throws Exception {
-    runJob(TABLES);
-    AtomicBoolean hasFailed = new AtomicBoolean();
-    gateway.setInterceptor(
-        (header, _, _) ->
-            header.matches("(?s)POST \\S+/views .*") && !hasFailed.getAndSet(true)
-                ? FaultyProxy.createErrorReply(500, CATALOG_ERROR)
-                : null);
-    runJob("DROP TABLE t");
-
-    assertThat(hasFailed).isTrue();
-    assertThat(deleteEmptiedNamespace()).isEqualTo(409);
-  }
-
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "Another engine drops a REST namespace in which Lineal has [dropped or renamed](ddl.md#commits) a table or view",
-      effect =
-          "The catalog refuses, until the placeholders `_lineal_JOB_N` are dropped. Lineal's `DROP NAMESPACE` does that")
-  @ExpectedToFail(
-      value = "Only an object that outlasts the job can make the catalog refuse a later copy",
-      withExceptions = AssertionError.class)
-  void anotherEngineDropsAnEmptiedNamespace() throws Exception {
-    runJob(TABLES);
-    runJob("DROP TABLE t");
-
-    assertThat(deleteEmptiedNamespace()).isEqualTo(204);
-  }
-
-  @Test
   void tokenThatDropsNothingReleasesItsReservation() {
     runJob(TABLES);
     server.setGate(request -> request.method().equals("DELETE") ? 403 : 0);
@@ -245,28 +197,6 @@ class ReusedNameTest extends GatewayFixture {
 
     assertThat(readRows("SHOW VIEWS")).containsExactly("$N|_lineal_audit_2027|false");
     assertFailure("DROP NAMESPACE $N", ErrorCode.SQL_INVALID, "is not empty");
-  }
-
-  @Test
-  void laterChangeDeletesOnlyExpiredPlaceholders() throws Exception {
-    runJob(TABLES);
-    RecordedRequest creation = recordChanges("DROP TABLE t").getLast();
-    String expiredBody =
-        new String(creation.body(), StandardCharsets.UTF_8)
-            .replaceFirst("_lineal_\\w+", "_lineal_1_0")
-            .replaceFirst("(expires-at-ms\":\")\\d+", "$11");
-    assertThat(
-            server.forwardRequest(creation.request(), expiredBody.getBytes(StandardCharsets.UTF_8)))
-        .isEqualTo(200);
-
-    assertThat(recordChanges("DROP TABLE t_new"))
-        .map(RecordedRequest::request)
-        .filteredOn(request -> request.method().equals("DELETE"))
-        .map(RestCatalogServer.Request::path)
-        .filteredOn(path -> path.contains("/views/"))
-        .singleElement()
-        .asString()
-        .endsWith("/_lineal_1_0");
   }
 
   /** The swap's rename to t waits until the INSERT has ended, or has repeated its creation. */
@@ -386,23 +316,6 @@ class ReusedNameTest extends GatewayFixture {
         .containsExactlyInAnyOrder("1", "1", "2", "3", "3");
   }
 
-  /** Drops t_new and then the namespace, as another engine would. Returns the last status. */
-  private int deleteEmptiedNamespace() throws Exception {
-    String path = "/v1/namespaces/" + namespace;
-    sendCopies(List.of(parseRequest("DELETE " + path + "/tables/t_new ", new byte[0])));
-    return server.forwardRequest(new RestCatalogServer.Request("DELETE", path, ""), new byte[0]);
-  }
-
-  private void renameTable(String source, String destination) {
-    String identifier = "{\"namespace\": [\"" + namespace + "\"], \"name\": \"%s\"}";
-    String body =
-        "{\"source\": %s, \"destination\": %s}"
-            .formatted(identifier.replace("%s", source), identifier.replace("%s", destination));
-    RecordedRequest rename =
-        parseRequest("POST /v1/tables/rename ", body.getBytes(StandardCharsets.UTF_8));
-    assertThatCode(() -> sendCopies(List.of(rename))).doesNotThrowAnyException();
-  }
-
   private boolean tryInsert() {
     try {
       otherEngine.runJob(expandScript("INSERT INTO t SELECT 3 a"));
@@ -419,30 +332,5 @@ class ReusedNameTest extends GatewayFixture {
             request.method().equals("POST") && request.path().matches(".*/(tables|views)")
                 ? 403
                 : 0);
-  }
-
-  private List<RecordedRequest> recordChanges(String script) {
-    List<RecordedRequest> requests = new CopyOnWriteArrayList<>();
-    gateway.setInterceptor(
-        (header, body, _) -> {
-          if (!header.startsWith("GET")) {
-            requests.add(parseRequest(header, body));
-          }
-          return null;
-        });
-    runJob(script);
-    gateway.setInterceptor((_, _, _) -> null);
-    return List.copyOf(requests);
-  }
-
-  private static RecordedRequest parseRequest(String header, byte[] body) {
-    String[] parts = header.split(" ", 3);
-    return new RecordedRequest(new RestCatalogServer.Request(parts[0], parts[1], ""), body);
-  }
-
-  private void sendCopies(List<RecordedRequest> requests) throws Exception {
-    for (RecordedRequest copy : requests) {
-      server.forwardRequest(copy.request(), copy.body());
-    }
   }
 }
