@@ -229,8 +229,10 @@ public final class CommitFaultInjector implements AutoCloseable {
   private @Nullable String delayCommit(CatalogGateway catalog)
       throws IOException, InterruptedException {
     int status = random.nextBoolean() ? 400 : 404;
+    // The first round must have each fault, and keeps the load running.
+    long timeoutMillis = gate.hasPendingFaults() ? END_TIMEOUT_MILLIS : COMMIT_WAIT_MILLIS;
     CommitRequest request =
-        catalog.takeRequest(commit -> commit.table().startsWith("client"), COMMIT_WAIT_MILLIS);
+        catalog.takeRequest(commit -> commit.table().startsWith("client"), timeoutMillis);
     if (request == null) {
       return null;
     }
