@@ -6,6 +6,8 @@ Found by a model that repeated an earlier script (`recovery-5`) on a loaded mach
 
 **Fix.** Once a job has waited 5 s without any slot, each batch with several advancing executions keeps only the one with the most steps. That one gets no further duplicate while it advances and another job runs.
 
+With six busy loops and two copies of the script on four cores, both runs without the fix stopped at 54 of 200 tasks. Both runs with it kept advancing: one succeeded after 90 s, and the other had 171 tasks when the script's 90 s ended.
+
 | Option, not built | Obstacle |
 | --- | --- |
 | No duplicate while other jobs run | The other job may arrive later, and a hanging batch needs its duplicate |

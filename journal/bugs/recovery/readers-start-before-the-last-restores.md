@@ -14,6 +14,8 @@ Their 226 reads took the store 10 s. The readers of a silent holder were release
 | Before, 2 runs | 226 and 235 | 722 and 769 | 27 and 28 |
 | After, 8 runs | 0 | 38 to 62 | 13 to 25 |
 
+Three runs without that load also made no direct read. One further run before the fix and one after it ended in the script's set-up error for a recomputed segment, with 154 and 0 reads.
+
 The timed model prints the same slowdowns before and after for `losses 4` (100 and 400 workers) and for `preemption 0.3 8 3 checkpoint always`. In `calibration` (60 workers), the row with all faults went from 1.34 to 1.37, and no other changed.
 
 **Cost.** If one of the last restores stalls, its readers start later by that bound. With more than 256 slots nothing changes, because one restore already exceeds the limit.
