@@ -24,5 +24,5 @@ A model found both cases by reading; neither failed. `KilledRun` needed the firs
 
 | Case | Could miss because | Now, with the same assertions |
 | --- | --- | --- |
-| A kill in the first stage, with and without checkpoints | The oldest worker had only one accepted batch in both measured runs, and none is needed to complete half of the stage | The victim has the most bytes of that stage |
+| A kill in the first stage, with and without checkpoints | The oldest worker held 2 of 12 tasks in both measured runs, and the others can complete half of the stage without it | The victim has the most bytes of that stage |
 | `checkerRejectsNullsWhenRollbackIsDisabled` | The survivors could have prefetched all remaining salts | As in the other kills of the last stage: no prefetching, and the victim has the most salts and a running batch |

@@ -18,5 +18,7 @@ The publication uses the store without faults, so none of its threads needs the 
 | Test | Remaining chance |
 | --- | --- |
 | `LargeInputHeapTest.slotsWaitForEachOthersLongLines`, an expected failure | It passes only if 8 slots never overlap in 32 files |
+| `HeapExhaustionTest` | `small_arrays` succeeded up to 90 MiB and failed from 92. Its cases use 70 and 104 |
+| `FaultHarnessTest` on a starved machine | Faults come by the clock, so slower jobs meet more. On 4 cores beside other tests and a build, the MinIO run had 68 faults instead of 5, and no violation |
 | Sample sizes in the Python programs | Each bound is about 4 standard deviations or more from its mean |
 | `Browser` | Another process can take its port in the milliseconds before the driver binds it |
