@@ -24,8 +24,12 @@ A [recheck](../../rechecks/0.4.1-restore.md#the-cancelled-job-without-a-marker) 
 | Option | Why not |
 | --- | --- |
 | Stop every overwrite without a marker | The usual nightly job of a backup of 0.4.0 would fail |
-| The leader writes the marker at each submit | One more write and deletion for every job, and nothing for 0.4.0. Not built |
+| The leader writes the marker at each submit | It helps no cluster of 0.4.0. See the prototype below |
 | A file for each cancelled job | A failed job must leave none |
+
+**A prototype** let a cluster's leader write the marker after it had logged a submit. Over 50 one-row `INSERT`s each, alternating on a loaded machine with local files, the median job went from 140 to 159 store calls in the warehouse, including its cleanup, and from 172 to 177 ms. `StrayFileTest` passed.
+It was not kept. It lacked the backup's part, and an order between that write and the cleanup of a short job, without which a marker stays. It would also create each new table's directory at the submit, which the release's other tests had no time to check.
+So this case is impossible to fix for a cluster of 0.4.0, and merely open for a backup of this release by a user who can only read.
 
 - **Cost.** The restore loads each table that such a job overwrites, and lists the `metadata` or data directory of each pending job outside the backup. Not timed.
 - **Tests.** The `unmarked` methods of `RestoredStateTest`. They deny the backup its markers, and use another cluster for the commit that cannot tell. Each side of the conflict has an expected failure.

@@ -13,3 +13,4 @@ because malformed bytes raise the same exceptions.
 Classifying by the class that threw was considered and not built: Lineal's own decoders rely on bounds checks to find malformed bytes, so damaged files would become `INTERNAL`.
 Both messages quote the exception. One untyped exception of a store had [a cause of its own](../storage/s3-response-without-cause.md).
 `RemoteStoreTest.reportsADefectOfTheStoreAsInternal` and `reportsADefectOfADecoderAsInternal` show the open cases, and are expected to fail.
+A later review for 0.4.1 built nothing. The first test's store raises an `IllegalArgumentException`, as a malformed reply can. Calling that `INTERNAL` would fail a job that a retry saves.

@@ -19,4 +19,4 @@ Script: `sql-9-second-reader-makes-view-fail`. Found by a model that compared SQ
 - **Refuted.** Below a random filter, Spark also evaluates a cast for the rows of all readers: `SparkQueryTest.castsAllRowsOfASharedRandomViewAsSparkDoes`.
 - **The select list** is evaluated before a window that only `QUALIFY` has, and so for rows that it rejects; Spark succeeds. Evaluating it later was not built:
   the columns that reach a window break its ties, so existing scripts would silently keep other rows. Instead `PostponedCasts` evaluates a cast as `try_cast`, keeps the inputs of an invalid row
-  in one more column, and raises the error after `QUALIFY`. Other errors, such as a division by zero, are not postponed. Test: `castSkipsRowsThatQualifyRejects`.
+  in one more column, and raises the error after `QUALIFY`. [Other errors were postponed later](qualify-fails-on-rejected-rows.md). Test: `castSkipsRowsThatQualifyRejects`.
