@@ -20,5 +20,5 @@ The job itself must wait for its input. Readers write nothing to a table, so onl
 | Keep a procedure's marker in the table | Each commit would carry all earlier ones |
 
 - **Cost.** For an unchanged input, as before. For a changed one, one more listing; if a reader of tables has changed it, also one record per set of read tables, and two listings and one load per table upstream. One small object stays for each drop or procedure of a job that has read another table. These are counts from the code, and were not timed.
-- **Limits.** A cycle is missed if the job cannot read one of its tables. [Expired snapshots were handled later](write-skew-through-other-changes.md). The overlap of two jobs compares a leader's clock with a store's.
+- **Limits.** A cycle is missed if the job cannot read one of its tables. [Expired snapshots were handled later](write-skew-through-other-changes.md). [A leader's clock was corrected later](write-skew-under-a-fast-clock.md).
 - **Test.** `StandaloneWriteSkewTest`.

@@ -34,6 +34,7 @@ final class FaultyStore {
   private volatile Consumer<String> requestListener = _ -> {};
   private volatile UnaryOperator<byte[]> contentMapper = content -> content;
   private volatile String shardedUriPart = "\0";
+  private volatile long clockLagMillis;
   private volatile boolean crashed;
   private volatile boolean unavailable;
 
@@ -80,7 +81,9 @@ final class FaultyStore {
                   crashed = true;
                 }
                 checkAlive();
-                return result instanceof byte[] content ? contentMapper.apply(content) : result;
+                return result instanceof byte[] content
+                    ? contentMapper.apply(content)
+                    : shiftTimes(result);
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               } finally {
@@ -89,6 +92,34 @@ final class FaultyStore {
                 }
               }
             });
+  }
+
+  private Object shiftTimes(Object result) {
+    if (clockLagMillis == 0) {
+      return result;
+    }
+    return switch (result) {
+      case Store.ObjectInfo object -> shiftTime(object);
+      case Store.DirectoryListing listing ->
+          new Store.DirectoryListing(
+              listing.objects().stream().map(this::shiftTime).toList(), listing.directoryUris());
+      case null, default -> result;
+    };
+  }
+
+  private Store.ObjectInfo shiftTime(Store.ObjectInfo object) {
+    return object.uri().contains("/metadata/")
+        ? new Store.ObjectInfo(
+            object.uri(),
+            object.size(),
+            object.version(),
+            object.modifiedTimeMillis() - clockLagMillis)
+        : object;
+  }
+
+  /** Reports earlier times for the tables' metadata, as to a process whose clock is ahead. */
+  void setClockLagMillis(long millis) {
+    clockLagMillis = millis;
   }
 
   /** Fails every later call, as if the process had died. */

@@ -419,8 +419,12 @@ class StandaloneWriteSkewTest {
   }
 
   /** Runs {@code action} between the tasks and the commit of {@code sql}. */
-  private static String runAround(TransactionFixture fixture, String sql, Runnable action) {
-    FaultyStore store = fixture.cluster.createStore();
+  static String runAround(TransactionFixture fixture, String sql, Runnable action) {
+    return runAround(fixture, fixture.cluster.createStore(), sql, action);
+  }
+
+  static String runAround(
+      TransactionFixture fixture, FaultyStore store, String sql, Runnable action) {
     AtomicBoolean hasRun = new AtomicBoolean();
     store.setRequestListener(
         uri -> {

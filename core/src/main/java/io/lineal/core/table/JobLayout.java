@@ -1,10 +1,12 @@
 package io.lineal.core.table;
 
+import java.text.ParsePosition;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -36,6 +38,9 @@ public final class JobLayout {
   private static final String RESULTS = "/results";
   private static final String SPLITS = "/splits";
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][\\w-]*");
+
+  private static final DateTimeFormatter JOB_ID_PREFIX =
+      DateTimeFormatter.ofPattern("uuuuMMdd-HHmmssSSS-", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   private JobLayout() {}
 
@@ -83,8 +88,14 @@ public final class JobLayout {
 
   /** Returns the start of a generated job id. Ids sort by their submit times. */
   public static String formatJobIdPrefix(Instant submitTime) {
-    return DateTimeFormatter.ofPattern("uuuuMMdd-HHmmssSSS-", Locale.ROOT)
-        .format(submitTime.atOffset(ZoneOffset.UTC));
+    return JOB_ID_PREFIX.format(submitTime);
+  }
+
+  /** Returns the time in a generated job id, by the clock of the leader that accepted the job. */
+  public static Optional<Instant> findSubmitTime(String jobId) {
+    return jobId.matches(GENERATED_JOB_ID)
+        ? Optional.of(Instant.from(JOB_ID_PREFIX.parse(jobId, new ParsePosition(0))))
+        : Optional.empty();
   }
 
   public static String getAnnouncementDirectory(TableTarget target, String jobId) {

@@ -20,11 +20,11 @@ import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.transaction.TransactionRecord;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,7 +56,7 @@ public final class InputWriters {
   /** The large part of the archive, which a job lists for its own input only after an expiry. */
   private static final String WRITES_DIRECTORY = "/writes";
 
-  private record Archived(long sequenceNumber, String firstLaterJobId, Writer writer) {}
+  private record Archived(long sequenceNumber, long endMillis, Writer writer) {}
 
   private final Store store;
   private final List<String> announcedUris;
@@ -155,20 +155,12 @@ public final class InputWriters {
         && commit.getChangedRefs().keySet().stream().noneMatch(change::changesRows);
   }
 
-  /** Returns a lower bound of the ids of the jobs that were submitted after the object's write. */
-  static String getFirstLaterJobId(Store.ObjectInfo object) {
-    long millis = object.modifiedTimeMillis();
-    // Amazon S3 truncates the time to seconds.
-    boolean isTruncated = object.uri().startsWith(Uris.S3_PREFIX) && millis % 1000 == 0;
-    return JobLayout.formatJobIdPrefix(Instant.ofEpochMilli(millis + (isTruncated ? 1000 : 1)));
-  }
-
   /**
    * Adds all known writers of all branches to {@link #listLaterWriters}. Another run of the job may
    * have scanned an earlier snapshot than {@code scan}, and have missed a write that has expired.
    */
-  List<Writer> listAllWriters(TableScan scan, String jobId) {
-    List<Writer> writers = listLaterWriters(scan, jobId);
+  List<Writer> listAllWriters(TableScan scan) {
+    List<Writer> writers = listLaterWriters(scan, () -> Long.MAX_VALUE);
     if (table != null) {
       table.snapshots().forEach(snapshot -> addWriter(snapshot, writers));
     }
@@ -178,7 +170,7 @@ public final class InputWriters {
   }
 
   /** Returns the writers that are committing, and those that the job's scan may have missed. */
-  List<Writer> listLaterWriters(TableScan scan, String jobId) {
+  List<Writer> listLaterWriters(TableScan scan, LongSupplier startMillis) {
     List<Snapshot> snapshots = new ArrayList<>();
     long readNumber = table == null ? -1 : ReadValidator.findSequenceNumber(scan, table);
     boolean isComplete = table != null && collectLaterSnapshots(table, scan, readNumber, snapshots);
@@ -192,7 +184,7 @@ public final class InputWriters {
             archivedChanges.get().stream(),
             isComplete ? Stream.empty() : archivedWrites.get().stream())
         .filter(entry -> entry.sequenceNumber() >= readNumber)
-        .filter(entry -> jobId.compareTo(entry.firstLaterJobId()) < 0)
+        .filter(entry -> startMillis.getAsLong() < entry.endMillis())
         .forEach(entry -> writers.add(entry.writer()));
     return writers;
   }
@@ -246,7 +238,7 @@ public final class InputWriters {
         ? null
         : new Archived(
             sequenceNumber,
-            getFirstLaterJobId(object),
+            JobTimes.getEndMillis(object),
             new Writer(parts[1], Suppliers.memoize(() -> readText(store, object.uri())), false));
   }
 

@@ -47,6 +47,8 @@ final class WriteSkewCheck {
   /** Has only transactions that have ended. */
   private final Map<String, Outcome> outcomesByUri = new HashMap<>();
 
+  private boolean isClockMeasured;
+
   /** Each handle has its own announcements, because a paused leader may have passed the check. */
   WriteSkewCheck(TransactionContext context, TransactionRecord record, String handleId) {
     this.context = context;
@@ -73,9 +75,8 @@ final class WriteSkewCheck {
    * @throws LinealException COMMIT_CONFLICT, or STORE_UNAVAILABLE while the other job commits
    */
   void checkTransaction() {
-    byte[] content = record.getUri().getBytes(StandardCharsets.UTF_8);
-    announcementUris.forEach(uri -> store.putObject(uri, List.of(ByteBuffer.wrap(content))));
-    forEachViewAnnouncement(uri -> store.putObject(uri, List.of(ByteBuffer.wrap(content))));
+    announcementUris.forEach(this::writeAnnouncement);
+    forEachViewAnnouncement(this::writeAnnouncement);
     // Each round ends a transaction of the cycle, whose files the next round can compare.
     for (List<Node> cycle = findCycle(); !cycle.isEmpty(); cycle = findCycle()) {
       List<Node> unfinished =
@@ -84,6 +85,20 @@ final class WriteSkewCheck {
         throw createConflict(cycle);
       }
       finishWriters(unfinished);
+    }
+  }
+
+  /** The first announcement also compares this process's clock with the store's. */
+  private void writeAnnouncement(String uri) {
+    long beforeMillis = context.clockMillis().getAsLong();
+    store.putObject(
+        uri, List.of(ByteBuffer.wrap(record.getUri().getBytes(StandardCharsets.UTF_8))));
+    long afterMillis = context.clockMillis().getAsLong();
+    Store.ObjectInfo object = isClockMeasured ? null : store.findObject(uri);
+    if (object != null) {
+      JobTimes.recordClockLead(
+          new TransactionDirectory(store, record.getUri()), object, beforeMillis, afterMillis);
+      isClockMeasured = true;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import com.google.common.base.Suppliers;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableScan;
@@ -39,6 +40,7 @@ final class WriterGraph {
     final String uri;
     final String id;
     final String jobId;
+    final Supplier<Long> startMillis;
     final List<TableTarget> targets;
     final List<TableScan> scans;
 
@@ -50,11 +52,14 @@ final class WriterGraph {
     /** The transactions that may have read a table before this one wrote it. */
     final Set<Node> readers = new LinkedHashSet<>();
 
-    private Node(TransactionRecord record, List<TableScan> inputs, ViewAccess views) {
+    private Node(Store store, TransactionRecord record, List<TableScan> inputs, ViewAccess views) {
       this.views = views;
       uri = record.getUri();
       id = record.getId();
       jobId = record.job().jobId();
+      startMillis =
+          Suppliers.memoize(
+              () -> JobTimes.readStartMillis(new TransactionDirectory(store, uri), jobId));
       targets = record.updates().stream().map(TableUpdate::target).toList();
       scans = inputs.stream().filter(TableScan::hasRead).map(TableScan::removeFiles).toList();
       otherScans =
@@ -89,7 +94,7 @@ final class WriterGraph {
 
   WriterGraph(Store store, TransactionRecord record) {
     this.store = store;
-    this.root = new Node(record, record.inputs(), record.views());
+    this.root = new Node(store, record, record.inputs(), record.views());
   }
 
   /**
@@ -120,12 +125,12 @@ final class WriterGraph {
   /** Like the leader's guard, this follows only jobs that overlap, which bounds the search. */
   private List<Node> listSuccessors(Node reader) {
     boolean isDirect = reader == root;
-    String laterJobId = isDirect ? null : findFirstLaterJobId(reader);
+    Long endMillis = isDirect ? null : findEndMillis(reader);
     Function<Writer, Optional<Node>> findSuccessor =
         writer ->
             findNode(writer, isDirect)
                 .filter(node -> !node.jobId.equals(reader.jobId))
-                .filter(node -> laterJobId == null || node.jobId.compareTo(laterJobId) < 0)
+                .filter(node -> endMillis == null || node.startMillis.get() < endMillis)
                 .filter(node -> mayFollow(node, writer.isOrdered(), reader));
     return mapConcurrently(listWriters(reader, reader.otherScans, false), findSuccessor).stream()
         .flatMap(Optional::stream)
@@ -147,17 +152,15 @@ final class WriterGraph {
         }
       }
     }
-    String laterJobId = isChanged ? findFirstLaterJobId(writer) : null;
-    return isChanged && (laterJobId == null || reader.jobId.compareTo(laterJobId) < 0);
+    Long endMillis = isChanged ? findEndMillis(writer) : null;
+    return isChanged && (endMillis == null || reader.startMillis.get() < endMillis);
   }
 
-  /**
-   * Returns a lower bound of the ids of the jobs after {@code node}, or null until it has ended.
-   */
-  private @Nullable String findFirstLaterJobId(Node node) {
+  /** Returns null until {@code node} has ended. */
+  private @Nullable Long findEndMillis(Node node) {
     String outcomeUri = new TransactionDirectory(store, node.uri).getOutcomeUri();
     return tryRead(false, () -> store.findObject(outcomeUri))
-        .map(InputWriters::getFirstLaterJobId)
+        .map(JobTimes::getEndMillis)
         .orElse(null);
   }
 
@@ -211,8 +214,8 @@ final class WriterGraph {
                             isDirect,
                             () ->
                                 includesAll
-                                    ? table.listAllWriters(scan, reader.jobId)
-                                    : table.listLaterWriters(scan, reader.jobId)))
+                                    ? table.listAllWriters(scan)
+                                    : table.listLaterWriters(scan, reader.startMillis::get)))
                 .orElse(List.of());
     return Stream.concat(
             mapConcurrently(scans, listing).stream(),
@@ -261,13 +264,13 @@ final class WriterGraph {
   /** Only a {@link ViewTransaction} changes views. Its filters are in the job's other records. */
   private Node createNode(TransactionRecord record, boolean isDirect) {
     if (!record.updates().isEmpty()) {
-      return new Node(record, record.inputs(), record.views().removeWrites());
+      return new Node(store, record, record.inputs(), record.views().removeWrites());
     }
     TransactionDirectory first =
         new TransactionDirectory(store, record.job().transactionUris().getFirst());
     TransactionRecord source =
         record.index() == 0 ? record : tryRead(isDirect, first::findRecord).orElse(record);
-    return new Node(record, source.inputs(), record.views());
+    return new Node(store, record, source.inputs(), record.views());
   }
 
   /**
