@@ -8,6 +8,7 @@ import io.lineal.client.JobStatus;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A script moves the row 1 from table a to an export, and is interrupted after its decision. */
 @Timeout(180)
@@ -108,6 +110,23 @@ class DecidedExportTest {
     fixture.readRows();
 
     assertRowIsMoved();
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "The log of a job without a submission key is lost between its commit and the [publication](exports.md#publication) of its export. It wrote no table, or the jobs that commit to its tables next cannot publish the export",
+      effect = "The export stays staged, and the next overwrite of its directory discards it")
+  @ExpectedToFail(
+      value = "Only the marker in a table leads to the transaction",
+      withExceptions = AssertionError.class)
+  void exportOfALostLogIsPublishedWithoutAMarker() {
+    fixture.killRun(sql.substring(0, sql.indexOf(';')), null, "/outcome.json");
+
+    fixture.readRows();
+
+    assertThat(readExport()).containsExactly("1");
   }
 
   /** A query must not wait for the store of an export that has its job's cleanup. */

@@ -1,6 +1,7 @@
 package io.lineal.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.table.ExportFormat;
@@ -13,6 +14,7 @@ import io.lineal.storage.file.FileStore;
 import io.lineal.table.commit.ReplaceableFiles;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.maintenance.ExportPublisher;
+import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The directory changes between an export's decision and its publication. */
 class LateExportTest {
@@ -158,6 +161,55 @@ class LateExportTest {
     publishLate(target);
 
     assertThat(readRows()).containsExactly("10");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.LOST_DATA,
+      trigger =
+          "Another tool writes a file to a local directory during the [late publication](exports.md#publication) of an overwrite, between its last listing and the exchange",
+      effect = "The file is deleted, as if it had preceded the export")
+  @ExpectedToFail(
+      value = "No exchange of directories has a condition on their entries",
+      withExceptions = AssertionError.class)
+  void fileThatArrivesDirectlyBeforeTheExchangeIsKept() {
+    selectStore(true);
+    writeFile("old.csv", "1");
+    TableTarget target = commitExport(10);
+    AtomicBoolean isChecked = new AtomicBoolean();
+    Store delayed =
+        new TestWarehouse(store, uri)
+            .interceptRequests(
+                argument -> {
+                  if (argument.contains("/_lineal-exporting/")) {
+                    isChecked.set(true);
+                  } else if (isChecked.get() && readRows().equals(List.of("1"))) {
+                    writeFile("new.csv", "9");
+                  }
+                })
+            .store;
+
+    new ExportPublisher(delayed, target, () -> {}, target.location() + "/purged").publishExport();
+
+    assertThat(readRows()).contains("9");
+  }
+
+  /** The copy has the same content and another version, like a restored multipart upload. */
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A backup has a committed but [unpublished export](exports.md#publication), whose S3 directory has another tool's multipart or KMS-encrypted upload",
+      effect = "After a restore the export stays staged, until you delete that file")
+  @ExpectedToFail(
+      value = "A restore changes the ETag, which identifies the file",
+      withExceptions = AssertionError.class)
+  void restoredFileOfAnotherToolIsReplaced() {
+    writeFile("old.csv", "1");
+    TableTarget target = commitExport(10);
+    writeFile("old.csv", "1");
+
+    assertThatCode(() -> publishLate(target)).doesNotThrowAnyException();
   }
 
   private void deleteStartMarkers() {

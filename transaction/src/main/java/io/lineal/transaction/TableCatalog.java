@@ -36,4 +36,10 @@ public interface TableCatalog {
    * Each process calls it directly before it tries to decide, so another may have decided.
    */
   default void prepareDecision(TransactionRecord record, BooleanSupplier isDecided) {}
+
+  /**
+   * Throws COMMIT_CONFLICT if another job may replace the files of {@code record} before their
+   * publication. It follows the record's write, and precedes the check of those files.
+   */
+  default void announceExports(TransactionContext context, TransactionRecord record) {}
 }

@@ -95,6 +95,7 @@ public final class Transaction {
     }
     StagedUpdate staged = null;
     try {
+      context.catalog().announceExports(context, record);
       Preparer preparer = new Preparer(context.catalog(), directory, otherMarkers, record);
       if (record.hasSeveralTables()) {
         preparer.checkUpdates(tables);

@@ -21,6 +21,7 @@ import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.Volumes;
 import io.lineal.table.JobCleaner;
+import io.lineal.table.commit.NestedExports;
 import io.lineal.table.commit.ReplaceableFiles;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.VendedCredentials;
@@ -128,8 +129,9 @@ final class CleanupTasks {
       // A delayed request can still commit the export of a job with an unknown outcome.
       if (job.status().errorCode() != ErrorCode.OUTCOME_UNKNOWN) {
         for (TableTarget export : exports) {
-          new ReplaceableFiles(new ExportDirectory(store, export.name()), job.status().jobId())
-              .deleteRecord();
+          ExportDirectory destination = new ExportDirectory(store, export.name());
+          new ReplaceableFiles(destination, job.status().jobId()).deleteRecord();
+          new NestedExports(destination, job.status().jobId()).deleteAnnouncement();
         }
       }
       return true;

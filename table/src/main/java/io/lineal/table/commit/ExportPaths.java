@@ -93,7 +93,7 @@ public final class ExportPaths {
     }
   }
 
-  private static List<String> listDirectories(Store store, ExportFormat format, OutputFiles files) {
+  static List<String> listDirectories(Store store, ExportFormat format, OutputFiles files) {
     return OutputManifests.mapFiles(
             store, files.manifests(), file -> formatDirectory(format, file.partition()))
         .distinct()

@@ -3,6 +3,7 @@ package io.lineal.table.commit;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ExportFormat;
+import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.BackgroundRequest;
@@ -15,7 +16,9 @@ import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.LoadedTable;
 import io.lineal.transaction.StagedUpdate;
 import io.lineal.transaction.TableCatalog;
+import io.lineal.transaction.Transaction;
 import io.lineal.transaction.TransactionContext;
+import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +30,8 @@ import java.util.function.BooleanSupplier;
 /** Gives transactions access to Iceberg tables, in directories and in REST catalogs. */
 public final class IcebergCatalog implements TableCatalog {
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(3);
+
+  private record Export(ExportDirectory destination, ExportFormat format, OutputFiles files) {}
 
   private final Store store;
 
@@ -93,20 +98,65 @@ public final class IcebergCatalog implements TableCatalog {
   }
 
   @Override
+  public void announceExports(TransactionContext context, TransactionRecord record) {
+    for (Export export : listExports(record)) {
+      ExportFormat.Mode mode = export.format().mode();
+      NestedExports nested = new NestedExports(export.destination(), record.job().jobId());
+      nested.announceExport(
+          record.getUri(),
+          mode,
+          mode == ExportFormat.Mode.REPLACE
+              ? List.of()
+              : ExportPaths.listDirectories(store, export.format(), export.files()),
+          uri -> finishIfAbandoned(context, uri));
+      // A parent's export may have deleted either, and have ended before the listing.
+      if (!export.destination().listParents().isEmpty()
+          && !(nested.isAnnounced()
+              && new TransactionDirectory(store, record.getUri()).hasRecord())) {
+        throw new LinealException(
+            ErrorCode.COMMIT_CONFLICT,
+            "An export to a parent of %s has deleted the staged files"
+                .formatted(export.destination().uri()));
+      }
+    }
+  }
+
+  private void finishIfAbandoned(TransactionContext context, String transactionUri) {
+    Transaction transaction = new Transaction(context, transactionUri);
+    TransactionRecord record = transaction.findRecord();
+    if (record == null || context.isOwnerAlive().test(record.job())) {
+      return;
+    }
+    if (new TransactionDirectory(store, transactionUri).findOutcome() == null) {
+      // A blocked transaction stays pending.
+      var _ = WriterGraph.tryRead(true, transaction::finish);
+    } else {
+      context.recoveryListener().accept(transactionUri);
+    }
+  }
+
+  @Override
   public void prepareDecision(TransactionRecord record, BooleanSupplier isDecided) {
+    for (Export export : listExports(record)) {
+      ExportPaths.checkDirectoryNames(export.destination(), export.format(), export.files());
+      if (export.format().mode() != ExportFormat.Mode.APPEND) {
+        new ReplaceableFiles(export.destination(), record.job().jobId()).recordFiles(isDecided);
+      }
+    }
+  }
+
+  private List<Export> listExports(TransactionRecord record) {
+    List<Export> exports = new ArrayList<>();
     for (TableUpdate update : record.updates()) {
       TableTarget target = update.target();
       ExportFormat format = ExportFormat.findFormat(target.layout().newProperties());
       if (format != null
           && update instanceof TableUpdate.DataChange change
           && ExportDirectory.isExport(store, target)) {
-        ExportDirectory destination = new ExportDirectory(store, target.name());
-        ExportPaths.checkDirectoryNames(destination, format, change.files());
-        if (format.mode() != ExportFormat.Mode.APPEND) {
-          new ReplaceableFiles(destination, record.job().jobId()).recordFiles(isDecided);
-        }
+        exports.add(new Export(new ExportDirectory(store, target.name()), format, change.files()));
       }
     }
+    return exports;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.DirectoryExchange;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -25,6 +26,7 @@ public record ExportDirectory(Store store, String uri) {
   private static final Pattern CATALOG_OBJECT =
       Pattern.compile("(_view-.+|_namespace)\\.v\\d+\\.json");
 
+  private static final Pattern BELOW_ROOT = Pattern.compile("(file://|s3://[^/]+)(/[^/]+)+");
   private static final Pattern PARTITION_NAME = Pattern.compile("(?s)[^=]+=.*");
 
   /** Spark's uncommitted files, and the staging table of an export to one partition. */
@@ -66,6 +68,19 @@ public record ExportDirectory(Store store, String uri) {
     return getStagingUri() + "/_started";
   }
 
+  /** Returns the directories of which this one is a partition, at any depth. */
+  public List<ExportDirectory> listParents() {
+    List<ExportDirectory> parents = new ArrayList<>();
+    for (String child = uri; PARTITION_NAME.matcher(Uris.getFileName(child)).matches(); ) {
+      child = child.substring(0, child.lastIndexOf('/'));
+      if (!BELOW_ROOT.matcher(child).matches()) {
+        break;
+      }
+      parents.add(new ExportDirectory(store, child));
+    }
+    return parents;
+  }
+
   /** Lists the directory recursively, and retains one page at a time. */
   public Stream<Store.ObjectInfo> streamObjects() {
     return Stream.iterate(
@@ -84,7 +99,7 @@ public record ExportDirectory(Store store, String uri) {
    * directory. An append deletes no file, so it need not list the partitions.
    */
   public void checkReplaceable(ExportFormat.Mode mode) {
-    if (!uri.matches("(file://|s3://[^/]+)(/[^/]+)+")
+    if (!BELOW_ROOT.matcher(uri).matches()
         || uri.contains("/" + STAGING_PREFIX)
         || store.findObject(uri) != null) {
       throw createRefusal("it is a file, a root or reserved");

@@ -184,6 +184,7 @@ public final class ExportPublisher {
     export.openReplaceableFiles(destination).deleteRecord();
     listEntries(attemptsUri, number -> number <= getNumber(table)).forEach(this::discardAttempt);
     revokeWrites(number -> number <= getNumber(table));
+    export.openNestedExports(destination).deleteAnnouncement();
   }
 
   /** Returns false if another publisher has finished, or a later export was committed. */
@@ -196,7 +197,20 @@ public final class ExportPublisher {
           && isRevealed(table)) {
         return true;
       }
+      if (e.getCode().getCategory() != ErrorCode.Category.TRANSIENT
+          && !(e instanceof ObjectChangedException)) {
+        withdrawAnnouncement(table, e);
+      }
       throw e;
+    }
+  }
+
+  /** A refused export can stay staged for days, during which nested exports may run. */
+  private void withdrawAnnouncement(TableMetadata table, LinealException refusal) {
+    try {
+      new ExportedFiles(store, table).openNestedExports(destination).deleteAnnouncement();
+    } catch (LinealException e) {
+      refusal.addSuppressed(e);
     }
   }
 
@@ -270,8 +284,7 @@ public final class ExportPublisher {
   private void checkNoLaterFiles(
       TableMetadata table, ExportedFiles export, List<ExportedFiles.File> files) {
     if (interruptedTransactionUri != null) {
-      new LaterFiles(destination, table, export)
-          .checkNoneIsReplaced(files, interruptedTransactionUri);
+      new LaterFiles(destination, table, export).checkPublication(files, interruptedTransactionUri);
     }
   }
 

@@ -6,6 +6,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.commit.ConsistencyRecord;
 import io.lineal.table.commit.ExportPaths;
+import io.lineal.table.commit.NestedExports;
 import io.lineal.table.commit.ReplaceableFiles;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.table.iceberg.IcebergSchemas;
@@ -39,8 +40,16 @@ final class ExportedFiles {
   }
 
   ReplaceableFiles openReplaceableFiles(ExportDirectory destination) {
-    String jobId = table.currentSnapshot().summary().get(ConsistencyRecord.JOB_ID_PROPERTY);
-    return new ReplaceableFiles(destination, Objects.requireNonNull(jobId));
+    return new ReplaceableFiles(destination, getJobId());
+  }
+
+  NestedExports openNestedExports(ExportDirectory destination) {
+    return new NestedExports(destination, getJobId());
+  }
+
+  private String getJobId() {
+    return Objects.requireNonNull(
+        table.currentSnapshot().summary().get(ConsistencyRecord.JOB_ID_PROPERTY));
   }
 
   ExportFormat getFormat() {
@@ -75,12 +84,16 @@ final class ExportedFiles {
         .toList();
   }
 
+  /** Returns relative paths with a trailing slash, or "" without partitions. */
+  static Set<String> listDirectories(List<File> files) {
+    return files.stream()
+        .map(file -> file.relativePath().substring(0, file.relativePath().lastIndexOf('/') + 1))
+        .collect(Collectors.toSet());
+  }
+
   /** Returns a test of a relative path: whether the export of {@code files} deletes that file. */
   Predicate<String> matchReplacedPaths(List<File> files) {
-    Set<String> directories =
-        files.stream()
-            .map(file -> file.relativePath().substring(0, file.relativePath().lastIndexOf('/') + 1))
-            .collect(Collectors.toSet());
+    Set<String> directories = listDirectories(files);
     Predicate<String> isReplaced =
         switch (format.mode()) {
           case REPLACE -> _ -> true;

@@ -7,6 +7,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.commit.ExportPaths;
+import io.lineal.table.commit.NestedExports;
 import io.lineal.table.files.ExportDirectory;
 import io.lineal.transaction.TransactionDirectory;
 import java.util.HashSet;
@@ -36,8 +37,21 @@ final class LaterFiles {
     }
   }
 
-  /** Throws COMMIT_CONFLICT if the publication of {@code files} would delete a later file. */
-  void checkNoneIsReplaced(List<ExportedFiles.File> files, String transactionUri) {
+  /**
+   * Throws COMMIT_CONFLICT if the publication of {@code files} would delete a later file, or meet a
+   * nested export. The first check keeps an export that stays staged from refusing those.
+   */
+  void checkPublication(List<ExportedFiles.File> files, String transactionUri) {
+    checkNoneIsReplaced(files, transactionUri);
+    NestedExports nested = export.openNestedExports(destination);
+    if (!nested.isAnnounced()) {
+      nested.announceExport(
+          transactionUri, export.getFormat().mode(), ExportedFiles.listDirectories(files), _ -> {});
+      checkNoneIsReplaced(files, transactionUri);
+    }
+  }
+
+  private void checkNoneIsReplaced(List<ExportedFiles.File> files, String transactionUri) {
     if (export.getFormat().mode() == ExportFormat.Mode.APPEND) {
       return;
     }

@@ -302,6 +302,9 @@ class ExportTest extends CatalogFixture {
         .containsExactly("1");
     assertThat(readFiles("")).containsExactly("1|a");
     assertThat(destination.resolve("_SUCCESS")).exists();
+    try (Stream<Path> paths = Files.walk(destination)) {
+      assertThat(paths.filter(Files::isRegularFile)).as("One data file and _SUCCESS").hasSize(2);
+    }
     assertThat(obstacle).isRegularFile();
   }
 

@@ -1,0 +1,178 @@
+package io.lineal.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobService;
+import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.storage.Store;
+import io.lineal.testsupport.KnownIssue;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Exports to a directory and to one of its partitions, which have different staging tables. */
+@Timeout(180)
+class NestedExportTest {
+  private TransactionFixture fixture;
+
+  @BeforeEach
+  void exportOldRows(@TempDir Path directory) throws Exception {
+    fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY);
+    assertThat(fixture.runScript(formatExport("", "replace", "old"), null)).isEqualTo("SUCCEEDED");
+  }
+
+  @AfterEach
+  void closeFixture() throws Exception {
+    fixture.close();
+  }
+
+  /** The second job runs while the first has recorded its writes, or builds its directory. */
+  @ParameterizedTest
+  @CsvSource({
+    "'',     dynamic, /day=1, replace, COMMIT_CONFLICT, first",
+    "'',     replace, /day=2, replace, COMMIT_CONFLICT, first",
+    "'',     append,  /day=1, replace, COMMIT_CONFLICT, first old",
+    "/day=1, append,  '',     dynamic, COMMIT_CONFLICT, first old",
+    "/day=2, replace, '',     replace, COMMIT_CONFLICT, first old",
+    "'',     dynamic, /day=2, replace, SUCCEEDED,       first second",
+    "/day=2, replace, '',     dynamic, SUCCEEDED,       first second",
+    "'',     append,  /day=1, append,  SUCCEEDED,       first old second",
+    "/day=1, replace, /day=2, replace, SUCCEEDED,       first second"
+  })
+  void exportConflictsOnlyWithAPublicationOfTheSameFiles(
+      String firstPath,
+      String firstMode,
+      String secondPath,
+      String secondMode,
+      String expectedState,
+      String expectedRows) {
+    String secondSql = formatExport(secondPath, secondMode, "second");
+    String uriPart = firstMode.equals("replace") ? "/_attempts/" : "/_writes/";
+
+    assertThat(runDuring(formatExport(firstPath, firstMode, "first"), uriPart, secondSql))
+        .isEqualTo(expectedState);
+
+    assertThat(readExport()).isEqualTo(expectedRows);
+    assertThat(fixture.runScript(secondSql, null)).isEqualTo("SUCCEEDED");
+    assertThat(fixture.cluster.listFiles("")).noneMatch(uri -> uri.contains("/_lineal-exporting/"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/decision.json", "/start.json", "/_attempts/"})
+  void parentKeepsTheTransactionOfAPartition(String uriPart) {
+    String sql = formatExport("/day=2", "replace", "first") + "; INSERT INTO b VALUES (4)";
+
+    assertThat(runDuring(sql, uriPart, formatExport("", "replace", "second")))
+        .isEqualTo("COMMIT_CONFLICT");
+
+    assertThat(readExport()).isEqualTo("first old");
+    assertThat(fixture.readRows()).isEqualTo("a1 a2 b3 b4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/_lineal-exporting/, a1 a2 b3",
+    "/start.json, a1 a2 b3 b4",
+    "/outcome.json, a1 a2 b3 b4"
+  })
+  void parentFinishesTheExportOfAKilledRun(String uriPart, String expectedRows) {
+    fixture.killRun(
+        formatExport("/day=2", "replace", "first") + "; INSERT INTO b VALUES (4)", null, uriPart);
+
+    assertThat(fixture.runScript(formatExport("", "replace", "second"), null))
+        .isEqualTo("SUCCEEDED");
+
+    assertThat(readExport()).isEqualTo("second");
+    assertThat(fixture.readRows()).isEqualTo(expectedRows);
+  }
+
+  /** The refused export has withdrawn its announcement, and a query publishes it later. */
+  @Test
+  void latePublicationPrecedesAnExportToItsPartition() {
+    FaultyStore store = fixture.cluster.createStore();
+    store.denyWritesTo("/_started/");
+    String sql = formatExport("", "dynamic", "first") + "; INSERT INTO b VALUES (4)";
+    assertThat(fixture.runRequest(store, fixture.createRequest(sql, null)))
+        .isEqualTo("ACCESS_DENIED");
+    fixture.deleteDirectory("warehouse/_lineal");
+
+    assertThat(runDuring("TABLE b", "/_writes/", formatExport("/day=1", "append", "second")))
+        .isEqualTo("SUCCEEDED");
+
+    assertThat(readExport()).isEqualTo("first second");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A job with a submission key [exports](exports.md#nested-directories) to a partition directory, an export to its parent deletes that partition, and the key is submitted again",
+      effect =
+          "`COMMIT_CONFLICT` reports a lost commit, although the job has succeeded. Nothing runs")
+  @ExpectedToFail(
+      value = "The parent deletes the staging table, which looks like a restore",
+      withExceptions = AssertionError.class)
+  void keyReportsAnExportThatAParentHasReplaced() throws InterruptedException {
+    Coordinator leader = fixture.cluster.startLeader(fixture.cluster.createStore());
+    fixture.cluster.startWorker(fixture.cluster.createStore(), leader);
+    JobService service = leader.getJobService();
+    JobRequest request = fixture.createRequest(formatExport("/day=2", "replace", "first"), "key");
+    service.waitForJob(service.submitJob(request).jobId(), TestCluster.TIMEOUT);
+    fixture.runScript(formatExport("", "replace", "second"), null);
+
+    assertThatCode(() -> service.submitJob(request)).doesNotThrowAnyException();
+  }
+
+  /** Runs {@code secondSql} before the first request of {@code sql} to {@code uriPart}. */
+  private String runDuring(String sql, String uriPart, String secondSql) {
+    FaultyStore store = fixture.cluster.createStore();
+    AtomicBoolean hasRun = new AtomicBoolean();
+    AtomicReference<String> state = new AtomicReference<>();
+    store.setRequestListener(
+        uri -> {
+          if (uri.contains(uriPart) && !hasRun.getAndSet(true)) {
+            state.set(fixture.runScript(secondSql, null));
+          }
+        });
+    assertThat(fixture.runRequest(store, fixture.createRequest(sql, null))).isEqualTo("SUCCEEDED");
+    return state.get();
+  }
+
+  /** An export to the whole directory writes its row to day=1. */
+  private String formatExport(String path, String mode, String row) {
+    String option =
+        switch (mode) {
+          case "dynamic" -> ", partitionOverwriteMode 'dynamic'";
+          case "append" -> ", if_exists 'append'";
+          default -> "";
+        };
+    return "INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS (atomic false%s) %s '%s' AS value"
+        .formatted(
+            fixture.cluster.getUri("daily" + path),
+            option,
+            path.isEmpty() ? "PARTITIONED BY (day) SELECT 1 AS day," : "SELECT",
+            row);
+  }
+
+  private String readExport() {
+    Store store = fixture.cluster.createStore().asStore();
+    return fixture.cluster.listFiles("daily").stream()
+        .filter(uri -> uri.contains("/part-") && !uri.contains("/_lineal-export-"))
+        .flatMap(uri -> new String(store.readObject(uri), StandardCharsets.UTF_8).lines())
+        .sorted()
+        .collect(Collectors.joining(" "));
+  }
+}
