@@ -1,8 +1,10 @@
 """A sort's order reaches the operations that depend on it. The expected rows are those of Spark 4.1.2."""
 
 import gc
+import random
 import tempfile
 import unittest
+import uuid
 from pathlib import Path
 
 import pandas as pd
@@ -106,6 +108,22 @@ class OrderTest(SessionTest):
             self.assertCountEqual(drawn.where("key > 9").collect(), [row for row in expected if row.key > 9])
         in_order = rows.mapInPandas(lambda batches: batches, rows.schema).withColumn("draw", F.rand(7))
         self.assertEqual([row.key for row in in_order.collect()], list(range(20)) * 30)
+
+    def test_draws_after_a_map_ignore_columns_that_differ_between_actions(self):
+        def add_scores(batch):
+            scores = {"latency": [random.random() for _ in batch.index], "trace": [str(uuid.uuid4()) for _ in batch.index]}
+            return batch.assign(scored_at=pd.Timestamp.now(), **scores)
+
+        users = self.spark.range(0, 300, 1, 4).selectExpr("uuid() AS request", "unix_micros(now()) AS loaded", "id % 3 AS region", "string(id) AS user")
+        copied = users.mapInArrow(lambda batches: batches, users.schema)
+        schema = "scored_at timestamp, latency double, trace string, request string, loaded long, region long, user string"
+        for mapped in copied.mapInPandas(lambda batches: map(add_scores, batches), schema), users.groupBy("region").applyInPandas(add_scores, schema):
+            drawn = mapped.select("user", F.rand(42).alias("draw"))
+            self.set_property("spark.lineal.shuffle.partitions", "1")
+            training = drawn.where("draw < 0.8").collect()
+            self.set_property("spark.lineal.shuffle.partitions", "3")
+            validation = drawn.where("draw >= 0.8").collect()
+            self.assertCountEqual([int(row.user) for row in training + validation], range(300))
 
     def test_each_side_of_a_cogroup_keeps_its_order(self):
         rows = self.spark.range(0, 6, 1, 3).withColumn("key", F.col("id") % 2)

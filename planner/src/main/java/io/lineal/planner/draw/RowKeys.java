@@ -164,41 +164,28 @@ final class RowKeys {
   }
 
   /**
-   * The function forms new rows, whose positions depend on the division into tasks. So a key is a
-   * hash of the row's values and of its number among equal rows. The rows then return to their
-   * tasks and positions, if anything observes those.
+   * The function forms new rows, whose positions depend on the division into tasks, and whose
+   * values may differ between jobs. So a key is the row's number in the {@link PythonRowOrder}. The
+   * rows then return to their tasks and positions, if anything observes those.
    */
   private KeyedPlan addToPythonMap(LogicalNode.PythonMap map, KeyedPlan input) {
-    List<Expression> values = new ArrayList<>(List.of(Expressions.TRUE));
-    // The hash function skips NULL, so it would not distinguish (1, NULL) from (NULL, 1).
-    map.columns()
-        .forEach(
-            column ->
-                values.addAll(List.of(column, Expressions.createPredicate("is_null", column))));
     List<Assignment> assignments = new ArrayList<>();
-    List<ColumnReference> columns =
+    List<Ordering> orderings =
         Lists.map(
             List.of(
-                factory.createInternalCall("xxhash64", values),
                 factory.createCall("spark_partition_id", List.of(), map.call().callId()),
                 factory.createCall(RowOrder.POSITION_FUNCTION, List.of(), map.call().callId())),
-            value -> registry.assignColumn(value, assignments));
-    WindowFunction number = WindowFunction.createRowNumber(registry, SourcePosition.NONE);
+            value -> Ordering.createAscending(registry.assignColumn(value, assignments)));
+    WindowFunction number = WindowFunction.createRunningCount(registry);
     Window numbered =
         new Window(
             Plans.addColumns(map.withInputs(List.of(input.plan())), assignments),
-            columns.subList(0, 1),
             List.of(),
+            new PythonRowOrder(registry).createOrderings(map),
             List.of(number));
-    List<Ordering> orderings = Lists.map(columns.subList(1, 3), Ordering::createAscending);
-    Assignment index =
-        new Assignment(
-            createKeyColumn(), factory.createCall("xxhash64", columns.getFirst(), number.column()));
     return createSource(
-        Plans.addColumns(
-            new Sort(new Sort(numbered, orderings.subList(0, 1), true), orderings, false),
-            List.of(index)),
-        index.column(),
+        new Sort(new Sort(numbered, orderings.subList(0, 1), true), orderings, false),
+        number.column(),
         KeyOrigins.hashValues(
             "python " + PythonFunction.parseArguments(map.call().arguments()).name(),
             input.origins().getSalt()));

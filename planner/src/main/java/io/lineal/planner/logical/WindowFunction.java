@@ -51,6 +51,21 @@ public record WindowFunction(
     return createRanking("rank", OrderDependence.PEERS, registry, SourcePosition.NONE);
   }
 
+  /** Like {@link #createRowNumber}, with a BIGINT result. */
+  public static WindowFunction createRunningCount(ColumnRegistry registry) {
+    return new WindowFunction(
+        registry.createResult(DataType.BIGINT, List.of(), SourcePosition.NONE),
+        "count",
+        List.of(),
+        false,
+        new Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, 0, null),
+        new Bound(WindowCall.BoundKind.CURRENT_ROW, 0, null),
+        false,
+        Determinism.DETERMINISTIC,
+        OrderDependence.NONE,
+        SourcePosition.NONE);
+  }
+
   private static WindowFunction createRanking(
       String name, OrderDependence dependence, ColumnRegistry registry, SourcePosition position) {
     return new WindowFunction(

@@ -1,0 +1,10 @@
+# A timestamp column changed the draws above a Python map
+
+- **Found by** a model tester. It was a regression from 0.4.0.
+- **Symptom.** The output of `mapInPandas` had `current_timestamp()`. Of 1,000 rows, 146 were in neither of `rand(42) < 0.8` and `>= 0.8`, and 160 in both, although the column was dropped before the draw.
+- **Cause.** The row's key was a hash of all output columns.
+- **Fix.** The key is the row's number in a sort of all rows by their values (`PythonRowOrder`). Columns that may vary come last, where they order only rows that are otherwise equal. A column that shifts equally in all rows changes no number. The number is a running `count`, which is a `BIGINT` and runs on many tasks.
+- **Rejected, untried.** The position in a task [depends on the division into tasks](../sql/filter-renumbers-rows.md). A hash of the columns that the draw's reader sees differs with and without a cache. A hash that omits the clock's columns misses the time that the function itself adds. A window by one stable column would run on one task if that column is constant.
+- **Limits.** The planner cannot see what a function computes. Draws still change if it returns other rows in each job, or if a random string or integer of its own sorts before the columns that identify a row. A cache below the map hides that a column is an unseeded call, which matters only if that column precedes those.
+- **Test.** `test_draws_after_a_map_ignore_columns_that_differ_between_actions` in `test_order.py`.
+- **Cost.** A range sort replaces a hash shuffle, for a seeded draw above a Python map and for a cache of one.
