@@ -17,6 +17,7 @@ import urllib.request
 from pyspark import StorageLevel, errors
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
+from pyspark.sql.connect.plan import RemoveRemoteCachedRelation
 
 EXAMPLES = pathlib.Path(os.environ["LINEAL"]).parent.parent / "examples"
 sys.path.append(str(EXAMPLES))
@@ -235,6 +236,18 @@ class CacheTest(SessionTest):
         frame.cache().count()
         self.spark.stop()
         self.assertEqual(self.list_tables(), set())
+
+    def test_a_dataframe_of_sql_keeps_its_checkpoints(self):
+        checkpoints = [self.spark.range(day, day + 1).localCheckpoint() for day in range(3)]
+        frames = [self.spark.sql("SELECT id FROM {input}", input=checkpoints[0])]
+        for checkpoint in checkpoints[1:]:
+            checkpoint.createOrReplaceTempView("input")
+            frames.append(self.spark.sql("SELECT id FROM input"))
+        self.spark.catalog.dropTempView("input")
+        for checkpoint in checkpoints:
+            # The garbage collection of a checkpoint sends this command asynchronously.
+            self.spark.client.execute_command(RemoveRemoteCachedRelation(checkpoint._plan).command(self.spark.client))
+        self.assertEqual([read_rows(frame) for frame in frames], [[(0,)], [(1,)], [(2,)]])
 
     def test_splits_are_disjoint_and_complete(self):
         rows = self.spark.range(0, 1000, 1, 4)

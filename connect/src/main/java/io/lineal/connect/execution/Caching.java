@@ -3,12 +3,14 @@ package io.lineal.connect.execution;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.lineal.connect.session.CacheEntry;
 import io.lineal.connect.session.CacheEntry.Kind;
+import io.lineal.connect.session.QueryScope;
 import io.lineal.connect.translation.CacheKeys;
 import io.lineal.connect.translation.PlanTranslator;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.planner.session.CacheUsage;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Predicate;
 import org.apache.spark.connect.proto.CachedRemoteRelation;
 import org.apache.spark.connect.proto.Relation;
@@ -95,7 +97,23 @@ record Caching(Operation operation) {
         entries ->
             entries.computeIfPresent(
                 CacheKeys.formatCheckpointKey(relation.getRelationId()),
-                (_, entry) -> entry.withKind(Kind.RELEASED_CHECKPOINT)));
+                (_, entry) ->
+                    entry.kind() == Kind.CHECKPOINT
+                        ? entry.withKind(Kind.RELEASED_CHECKPOINT)
+                        : entry));
+  }
+
+  /** Keeps the checkpoints whose keys are in {@code text} until the session ends. */
+  void pinCheckpoints(String text) {
+    List<String> keys = QueryScope.streamCheckpointKeys(text).toList();
+    if (!keys.isEmpty()) {
+      operation.session.updateCaches(
+          entries ->
+              keys.forEach(
+                  key ->
+                      entries.computeIfPresent(
+                          key, (_, entry) -> entry.withKind(Kind.PINNED_CHECKPOINT))));
+    }
   }
 
   /**

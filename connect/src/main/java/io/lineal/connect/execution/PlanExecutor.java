@@ -214,9 +214,9 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
       throw e;
     }
     QueryScope scope = QueryScope.captureView(QUERY_NAME, state);
-    return scope == null
-        ? input
-        : PlanTranslator.addScope(input, operation.session.storeScope(scope));
+    String scopeId = scope == null ? "" : operation.session.storeScope(scope);
+    new Caching(operation).pinCheckpoints(sql + " " + scopeId);
+    return scope == null ? input : PlanTranslator.addScope(input, scopeId);
   }
 
   private String translateSql(Relation input) {

@@ -33,7 +33,9 @@ public record CacheEntry(
     OUTDATED_SPLIT,
     CHECKPOINT,
     /** The client has no DataFrame of it, but a temporary view may read it. */
-    RELEASED_CHECKPOINT
+    RELEASED_CHECKPOINT,
+    /** A DataFrame of {@code spark.sql} reads it, and the client never releases one of those. */
+    PINNED_CHECKPOINT
   }
 
   public static CacheEntry createEmpty(Kind kind, String storageLevel, @Nullable String ownerName) {
@@ -50,7 +52,7 @@ public record CacheEntry(
     return switch (kind) {
       case CACHE -> discardRows();
       case SPLIT -> withKind(Kind.OUTDATED_SPLIT);
-      case OUTDATED_SPLIT, CHECKPOINT, RELEASED_CHECKPOINT -> this;
+      case OUTDATED_SPLIT, CHECKPOINT, RELEASED_CHECKPOINT, PINNED_CHECKPOINT -> this;
     };
   }
 

@@ -80,11 +80,15 @@ public record QueryScope(TemporaryView query, Map<String, TemporaryView> views) 
     return ID_PREFIX
         + digest
         + streamTexts(views)
-            .flatMap(text -> KEY.matcher(text).results())
-            .map(key -> " " + key.group())
+            .flatMap(QueryScope::streamCheckpointKeys)
+            .map(key -> " " + key)
             .distinct()
             .sorted()
             .collect(Collectors.joining());
+  }
+
+  public static Stream<String> streamCheckpointKeys(String text) {
+    return KEY.matcher(text).results().map(MatchResult::group);
   }
 
   static Stream<String> streamTexts(Map<String, TemporaryView> views) {
