@@ -1,11 +1,14 @@
 """One session with one address, while its leaders are killed and paused."""
 
+import contextlib
 import json
 import os
 import pathlib
 import signal
 import subprocess
+import time
 import unittest
+import urllib.request
 import uuid
 
 import numpy
@@ -20,6 +23,16 @@ def get_status():
 
 def get_leader_pid():
     return next(entry["pid"] for entry in get_status()["coordinators"] if entry["role"] == "leader")
+
+
+def list_job_states():
+    """Returns the state of each job by its id, or nothing while no leader answers."""
+    headers = {"Authorization": "Bearer " + os.environ["SPARK_REMOTE"].split("token=")[1]}
+    for url in get_status()["url"].split(","):
+        with contextlib.suppress(OSError):
+            jobs = json.load(urllib.request.urlopen(urllib.request.Request(url + "/api/v1/jobs", headers=headers), timeout=30))
+            return {job["job_id"]: job["state"] for job in jobs}
+    return {}
 
 
 class FailoverTest(unittest.TestCase):
@@ -88,6 +101,24 @@ class FailoverTest(unittest.TestCase):
             os.kill(worker_pid, signal.SIGCONT)
         self.assertRaisesRegex(Exception, "OPERATION_CANCELED", client._execute_and_fetch, request, {})
         self.assertFalse(self.spark.catalog.tableExists("interrupted"))
+
+    def test_the_next_leader_cancels_the_cache_job_of_an_interrupted_tag(self):
+        client = self.spark.client
+        request = client._execute_plan_request_with_metadata(str(uuid.uuid4()))
+        request.tags.append("report")
+        request.plan.CopyFrom(self.spark.range(1 << 50).where("xxhash64(id) = 0").cache()._plan.to_proto(client))
+        leader_pid = get_leader_pid()
+        call = client._stub.ExecutePlan(request, metadata=client._builder.metadata())
+        while not (job_ids := [job_id for job_id, state in list_job_states().items() if state == "RUNNING"]):
+            self.assertFalse(call.done())
+        os.kill(leader_pid, signal.SIGKILL)
+        try:
+            self.assertEqual(self.spark.interruptTag("report"), [request.operation_id])
+            deadline = time.monotonic() + 60
+            while list_job_states().get(job_ids[0]) != "CANCELLED":
+                self.assertLess(time.monotonic(), deadline, "the cache job is not cancelled")
+        finally:
+            self.spark.interruptAll()
 
     def test_result_resumes_after_a_leader_kill(self):
         self.check_resumption(signal.SIGKILL)

@@ -4,6 +4,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.session.CacheEntry;
 import io.lineal.connect.session.Listings;
+import io.lineal.connect.session.OperationRecord;
 import io.lineal.connect.session.Session;
 import io.lineal.connect.session.SessionRecord;
 import io.lineal.core.error.ErrorCode;
@@ -50,7 +51,7 @@ record CacheFiller(Operation operation) {
         missing.key(), id, entry -> entry.withContent(missing.sources(), entry.layout()))) {
       return;
     }
-    operation.log.beginPreparation();
+    operation.log.beginCacheJob(id);
     new CacheInvalidation(operation).trackRunningWrites();
     Session session = operation.session;
     JobRequest request = session.createRequest(sql);
@@ -72,7 +73,9 @@ record CacheFiller(Operation operation) {
     } catch (JobFailedException e) {
       updateEntry(missing.key(), id, entry -> entry.layout() == null ? entry.discardRows() : entry);
       // Neither an earlier failure nor another action's interruption is this action's result.
-      if (job.attached() && (job.state().isTerminal() || e.getCode() == ErrorCode.CANCELLED)) {
+      if ((job.attached() && job.state().isTerminal())
+          || (e.getCode() == ErrorCode.CANCELLED
+              && (job.attached() || isInterruptedByAnother(id)))) {
         return;
       }
       throw e;
@@ -83,6 +86,15 @@ record CacheFiller(Operation operation) {
         entry ->
             entry.withContent(
                 entry.sources(), Objects.requireNonNullElse(entry.layout(), missing.layout())));
+  }
+
+  private boolean isInterruptedByAnother(String cacheId) {
+    return operation.session.getRecord().operations().stream()
+        .anyMatch(
+            other ->
+                other.state() == OperationRecord.State.INTERRUPTED
+                    && cacheId.equals(other.cacheId())
+                    && !other.id().equals(operation.getId()));
   }
 
   /** Returns false if the entry no longer has {@code id}. */

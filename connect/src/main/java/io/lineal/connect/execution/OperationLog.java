@@ -36,6 +36,14 @@ final class OperationLog {
     }
   }
 
+  /**
+   * Call it before the job of the entry {@code cacheId}, so that any leader can cancel that job.
+   */
+  void beginCacheJob(String cacheId) {
+    writeRecord(State.PREPARING, List.of(), cacheId);
+    isPreparing = true;
+  }
+
   /** Call it before the submit, so that any job of the operation has these {@code metrics}. */
   void endPreparation(List<ObservedMetrics> metrics) {
     if (isPreparing || findState() == State.PREPARING) {
@@ -71,8 +79,12 @@ final class OperationLog {
   }
 
   private void writeRecord(State state, List<String> metrics) {
+    writeRecord(state, metrics, null);
+  }
+
+  private void writeRecord(State state, List<String> metrics, @Nullable String cacheId) {
     OperationRecord operation =
-        new OperationRecord(OperationKeys.getOperationId(key), key, state, metrics);
+        new OperationRecord(OperationKeys.getOperationId(key), key, state, metrics, cacheId);
     session.updateRecord(record -> record.putOperation(operation));
   }
 }

@@ -166,7 +166,34 @@ public final class Operations {
     } finally {
       stopOperations(session, key -> ids.contains(OperationKeys.getOperationId(key)));
     }
+    cancelCacheJobs(session, keyFilter);
     return ids;
+  }
+
+  /**
+   * After a failover, no operation waits for the cache job of an interrupted one. The entry gets
+   * another id, so a repeated interruption cannot cancel the job of a later action.
+   */
+  private void cancelCacheJobs(Session session, Predicate<String> keyFilter) {
+    for (OperationRecord operation : session.getRecord().operations()) {
+      String cacheId = operation.cacheId();
+      if (cacheId == null
+          || operation.state() != OperationRecord.State.INTERRUPTED
+          || !keyFilter.test(operation.key())) {
+        continue;
+      }
+      String cacheKey = OperationKeys.formatCacheKey(session, cacheId);
+      jobs.listRunningJobs().stream()
+          .filter(job -> cacheKey.equals(job.submissionKey()))
+          .forEach(job -> jobs.cancelJob(job.jobId()));
+      session.updateCaches(
+          entries ->
+              entries.replaceAll(
+                  (_, entry) ->
+                      entry.id().equals(cacheId) && entry.layout() == null
+                          ? entry.discardRows()
+                          : entry));
+    }
   }
 
   /** Keeps the metrics, because a write whose commit is under way can still succeed. */
@@ -177,9 +204,12 @@ public final class Operations {
           for (String key : keys) {
             String id = OperationKeys.getOperationId(key);
             List<String> metrics = record.listMetrics(id);
+            OperationRecord earlier = record.findOperation(id);
+            String cacheId = earlier == null ? null : earlier.cacheId();
             changed =
                 changed.putOperation(
-                    new OperationRecord(id, key, OperationRecord.State.INTERRUPTED, metrics));
+                    new OperationRecord(
+                        id, key, OperationRecord.State.INTERRUPTED, metrics, cacheId));
           }
           return changed;
         });
