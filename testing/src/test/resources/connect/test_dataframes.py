@@ -271,6 +271,26 @@ class ReaderTest(SessionTest):
         kept = self.spark.read.csv(path, "n int, s string, bad string", mode="PERMISSIVE", columnNameOfCorruptRecord="bad")
         self.assertEqual(read_rows(kept), [(1, "a", None), (None, "b", "x,b")])
 
+    def test_keeps_the_rows_below_a_header_of_another_width(self):
+        self.write_file("users/new.csv", "id,name,city\n2,b,Oslo\n3,c,Rome\n4,d,Bern\n")
+        path = os.path.dirname(self.write_file("users/old.csv", "id,name\n9\n1,a\n5,e,Riga\n"))
+        expected = [("1", "a"), ("2", "b"), ("3", "c"), ("4", "d"), ("5", "e")]
+        for schema in None, "id string, name string, city string":
+            users = self.spark.read.csv(path, schema, header=True, mode="DROPMALFORMED")
+            self.assertEqual(read_rows(users.select("id", "name")), expected)
+            joined = users.select("id", "name").join(users.select("id", "city"), "id")
+            self.assertEqual([row[:2] for row in read_rows(joined)], expected)
+            self.assertEqual(sorted(row.id for row in users.collect()), ["2", "3", "4", "5"])
+        self.write_file("days/day=1/part.csv", "id,name,day\n1,a,1\n")
+        days = self.spark.read.csv(os.path.join(os.path.dirname(path), "days"), "id int, name string, day int", header=True, mode="DROPMALFORMED")
+        self.assertEqual(read_rows(days.select("id")), [(1,)])
+
+    def test_refuses_a_generated_name_that_the_header_has(self):
+        for index, header in enumerate([",_c0,_c1", "q,q,Q1"]):
+            path = self.write_file(f"{index}.csv", header + "\n0,alice,31\n")
+            self.assertRaisesRegex(errors.PySparkException, "Declare a schema", self.spark.read.csv(path, header=True).collect)
+            self.assertEqual(read_rows(self.spark.read.csv(path, "a int, b string, c int", header=True)), [(0, "alice", 31)])
+
     def test_refuses_what_it_would_otherwise_ignore(self):
         path = self.write_file("a.csv", "1\n")
         self.assert_refused("comment", self.spark.read.csv(path, comment="#").collect)

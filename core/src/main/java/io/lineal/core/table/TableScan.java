@@ -352,6 +352,14 @@ public record TableScan(
     return pairedColumns != null && !pairedColumns.isEmpty();
   }
 
+  /** Spark drops the rows below a CSV header of another width only if a scan reads all columns. */
+  public boolean dependsOnReadColumns() {
+    return csvLayout != null
+        && csvLayout.hasHeader()
+        && "spark".equalsIgnoreCase(options.get("conventions"))
+        && "DROPMALFORMED".equalsIgnoreCase(options.get("mode"));
+  }
+
   /** Returns whether this scan and its pair together read every column but the omitted ones. */
   public boolean coversSchema(Predicate<Field> isOmitted) {
     Set<Integer> readColumns = new HashSet<>(columns);

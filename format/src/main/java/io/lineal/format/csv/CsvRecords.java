@@ -201,7 +201,7 @@ final class CsvRecords implements RecordSource {
         input.markRecord(rowCount, position);
         input.markMalformed(rowCount++);
       } else if (hasColumnCount(bytes, first)) {
-        tokenizer.truncateFields(first + columnCount);
+        tokenizer.resizeFields(first + columnCount, next);
         if (layout.mayHaveLiteralQuotes()) {
           checkQuotes(bytes, position, next, first);
         }
@@ -248,9 +248,11 @@ final class CsvRecords implements RecordSource {
 
   /** An extra field shifts the values before it, even if it is empty. */
   private boolean hasColumnCount(byte[] bytes, int firstField) {
-    return tokenizer.getFieldCount() - firstField == layout.getFieldCount()
+    int fieldCount = tokenizer.getFieldCount() - firstField;
+    return fieldCount == layout.getFieldCount()
         ? tokenizer.areBlank(bytes, firstField + columnCount)
-        : !followsSpark && mayBeNullRow(bytes, firstField);
+        : layout.validFieldCounts().contains(fieldCount)
+            || (!followsSpark && mayBeNullRow(bytes, firstField));
   }
 
   /**

@@ -5,6 +5,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CsvDialect;
 import io.lineal.format.text.TextSampling;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -15,6 +16,8 @@ import java.util.stream.IntStream;
  * @param hasTrailingDelimiter whether each row of data has an empty field after its last column
  * @param mayHaveLiteralQuotes whether the file may have been written without quoting
  * @param dataOffset the offset after the header
+ * @param validFieldCounts a row with one of these is padded or truncated to the number of {@code
+ *     names}
  */
 record FileLayout(
     CsvDialect dialect,
@@ -22,7 +25,8 @@ record FileLayout(
     List<String> names,
     boolean hasTrailingDelimiter,
     boolean mayHaveLiteralQuotes,
-    long dataOffset) {
+    long dataOffset,
+    Set<Integer> validFieldCounts) {
   static void checkInferredWidth(String uri, int fieldCount) {
     if (fieldCount > TextSampling.MAX_COLUMN_COUNT) {
       throw new LinealException(

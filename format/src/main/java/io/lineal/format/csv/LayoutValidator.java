@@ -10,6 +10,7 @@ import io.lineal.format.schema.FieldNames;
 import io.lineal.format.text.TextInput;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Fails if the first rows of a CSV file contradict a detected part of its table's layout. */
@@ -47,7 +48,8 @@ final class LayoutValidator {
     if (preview.getRows().isEmpty()) {
       // Blank rows may be rows of NULLs.
       List<String> names = FileLayout.createDefaultNames(hasHeader ? 0 : layout.columnCount());
-      return new FileLayout(dialect, false, names, hasTrailingDelimiter, false, input.getOffset());
+      return new FileLayout(
+          dialect, false, names, hasTrailingDelimiter, false, input.getOffset(), Set.of());
     }
     rule.checkTitle(input);
     checkHeader();
@@ -64,7 +66,13 @@ final class LayoutValidator {
                 .anyMatch(field -> preview.getTokenizer().getKind(field) == CsvTokenizer.UNQUOTED);
     input.consumeText(hasHeader ? first.end() : input.getPosition());
     return new FileLayout(
-        dialect, hasHeader, names, hasTrailingDelimiter, mayHaveLiteralQuotes, input.getOffset());
+        dialect,
+        hasHeader,
+        names,
+        hasTrailingDelimiter,
+        mayHaveLiteralQuotes,
+        input.getOffset(),
+        Set.of());
   }
 
   /** Call it only for a file with a header. */

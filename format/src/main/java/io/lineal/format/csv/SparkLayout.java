@@ -11,7 +11,9 @@ import io.lineal.storage.Store;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -67,9 +69,23 @@ final class SparkLayout {
       List<String> cells = reader.peekRow().cells();
       FileLayout.checkInferredWidth(file.getUri(), cells.size());
       return layout.hasHeader()
-          ? reader.createNames(cells)
+          ? reader.requireUniqueNames(reader.createNames(cells))
           : FileLayout.createDefaultNames(cells.size());
     }
+  }
+
+  /** A generated name can equal another, as for the header {@code ,_c0} or {@code q,q,q1}. */
+  private List<String> requireUniqueNames(List<String> names) {
+    Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw input.createError(
+            input.getPosition(),
+            "the name '%s', which an empty or repeated name of the header gets, is also that of another column. Declare a schema"
+                .formatted(name));
+      }
+    }
+    return names;
   }
 
   /**
@@ -80,24 +96,31 @@ final class SparkLayout {
   FileLayout readHeader(boolean readsAllColumns) {
     List<String> names = Objects.requireNonNull(layout.positionalHeader());
     List<String> headerNames = names;
+    int headerFieldCount = names.size();
     if (layout.hasHeader()) {
       Row header = peekRow();
+      List<String> storedNames = createNames(header.cells());
+      headerFieldCount = storedNames.size();
       if (!options.hasDeclaredSchema()) {
-        headerNames = createNames(header.cells());
+        headerNames = storedNames;
         checkOrder(headerNames, names);
       }
       input.consumeText(header.end());
     }
     long dataOffset = input.getOffset();
-    if (headerNames.size() != names.size()
-        && !(input.toleratesMalformedRows() && readsAllColumns)
+    // The file may be from before or after a column was appended.
+    List<String> allNames =
+        Stream.concat(names.stream(), headerNames.stream().skip(names.size())).toList();
+    Set<Integer> fieldCounts = Set.of();
+    if (input.toleratesMalformedRows()) {
+      if (!readsAllColumns && !layout.hasTrailingDelimiter()) {
+        fieldCounts = Set.copyOf(List.of(names.size(), headerFieldCount));
+        names = allNames;
+      }
+    } else if (headerNames.size() != names.size()
         && peekRow().cells().size() == headerNames.size()) {
-      // The file is from before or after a column was appended.
-      names =
-          Stream.concat(names.stream(), headerNames.stream().skip(names.size()))
-              .limit(headerNames.size())
-              .toList();
-    } else if (!input.toleratesMalformedRows() && !layout.hasTrailingDelimiter()) {
+      names = allNames.subList(0, headerNames.size());
+    } else if (!layout.hasTrailingDelimiter()) {
       names = selectNames(names, peekRow().cells().size());
     }
     return new FileLayout(
@@ -106,7 +129,8 @@ final class SparkLayout {
         names,
         layout.hasTrailingDelimiter(),
         false,
-        dataOffset);
+        dataOffset,
+        fieldCounts);
   }
 
   /**

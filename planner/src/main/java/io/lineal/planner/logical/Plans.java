@@ -4,6 +4,7 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.TableScan;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Filter;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -128,12 +130,19 @@ public final class Plans {
 
   /** Returns whether evaluating {@code plan} twice is correct and cheaper than storing its rows. */
   public static boolean isCheapToRepeat(LogicalNode plan) {
+    // Text is parsed in full by each scan.
+    return isScanPipeline(plan, scan -> scan.format() == FileFormat.PARQUET);
+  }
+
+  /**
+   * Returns whether {@code plan} computes each row from one row of an accepted scan or a constant.
+   */
+  public static boolean isScanPipeline(LogicalNode plan, Predicate<TableScan> isAccepted) {
     return switch (plan) {
-      // Text is parsed in full by each scan.
-      case Scan scan ->
-          scan.table().planScan(List.of(), Expressions.FALSE).format() == FileFormat.PARQUET;
+      case Scan scan -> isAccepted.test(scan.table().planScan(List.of(), Expressions.FALSE));
       case Values _, Range _, SharedRead _, Filter _, Project _, Union _, BroadcastHint _ ->
-          !hasVolatileCall(plan) && plan.getInputs().stream().allMatch(Plans::isCheapToRepeat);
+          !hasVolatileCall(plan)
+              && plan.getInputs().stream().allMatch(input -> isScanPipeline(input, isAccepted));
       default -> false;
     };
   }

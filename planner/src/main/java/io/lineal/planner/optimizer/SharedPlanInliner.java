@@ -1,5 +1,7 @@
 package io.lineal.planner.optimizer;
 
+import io.lineal.core.table.FileFormat;
+import io.lineal.core.table.TableScan;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
@@ -52,11 +54,18 @@ final class SharedPlanInliner {
   private void decideCopy(SharedPlan shared, int maxCopyCount) {
     int readCount = readCounts.getOrDefault(shared, 0);
     boolean copied =
-        readCount > 1 && readCount <= maxCopyCount && Plans.isCheapToRepeat(shared.getPlan());
+        readCount > 1
+            && readCount <= maxCopyCount
+            && Plans.isScanPipeline(shared.getPlan(), SharedPlanInliner::isCopiedScan);
     if (copied) {
       copiedPlans.add(shared);
     }
     countReads(shared.getPlan(), copied ? readCount : 1);
+  }
+
+  /** A shared scan has the columns of all its readers, which must not change its rows. */
+  private static boolean isCopiedScan(TableScan scan) {
+    return scan.format() == FileFormat.PARQUET || scan.dependsOnReadColumns();
   }
 
   private LogicalNode inlineReads(LogicalNode plan) {
