@@ -75,8 +75,18 @@ counts = contacts.agg(F.count_if(F.length("email") == 4915112345678), F.count_if
 assert list(counts.toPandas().columns) == ["_c0", "_c1"]
 assert list(contacts.groupBy("channel").pivot("email", ["a@b"]).count().toPandas().columns) == ["channel", "_c1"]
 assert list(counts.localCheckpoint().toPandas().columns) == ["_c0", "_c1"]
+pivoted = contacts.groupBy("channel").pivot("email").count()
+sums = pivoted.groupBy().sum()
+for frame in sums, sums.groupBy().max(), pivoted.localCheckpoint().groupBy().avg():
+    assert [tuple(row) for row in frame.collect()] == [(1,)]
+for frame in pivoted.fillna(0), pivoted.dropna(), pivoted.replace(2, 3), pivoted.select(pivoted.columns), pivoted.dropDuplicates(), pivoted.cache().groupBy("channel").min():
+    assert [tuple(row) for row in frame.collect()] == [("email", 1)]
+for frame in pivoted.describe(), pivoted.summary("count"), pivoted.unpivot("channel", None, "name", "total"):
+    assert frame.collect()
+assert list(contacts.withColumn("kind", F.lit("channel")).groupBy("channel").pivot("kind", ["channel", "web"]).count().toPandas().columns) == ["channel", "channel", "_c2"]
 transposed = contacts.select("email", "channel").transpose()
 assert transposed.columns == ["key", "a@b"]
 assert list(transposed.toPandas().columns) == ["key", "_c1"]
+assert transposed.select(transposed.columns).first()[1] == "email"
 assert [tuple(row) for row in transposed.transpose().collect()] == [("a@b", "email")]
 assert [tuple(row) for row in contacts.select("channel", "email").transpose("email").collect()] == [("channel", "email")]

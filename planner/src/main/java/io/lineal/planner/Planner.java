@@ -138,7 +138,8 @@ public final class Planner {
                 : metastore.createUpdate(),
             List.of(),
             selection.fallback(),
-            metastore == null ? ViewAccess.NONE : metastore.getViews().describeAccess());
+            metastore == null ? ViewAccess.NONE : metastore.getViews().describeAccess(),
+            analyzer.findLiteralNameOffsets(source.getScript()));
     return new PlannedStatements(PlanLimits.dropOversizedFallback(plan), analyzer.getSession());
   }
 

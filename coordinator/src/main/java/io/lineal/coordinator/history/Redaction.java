@@ -78,7 +78,7 @@ public final class Redaction {
    * word stays that is no literal.
    */
   private static Predicate<String> findLiteralNames(JobStatus status, JobAttachment attachment) {
-    LiteralMask sql = LiteralMask.maskSql(status.sql());
+    LiteralMask sql = maskSql(status);
     Set<String> words =
         WORD.matcher(sql.text()).results().map(MatchResult::group).collect(Collectors.toSet());
     List<String> names = attachment.literalNames();
@@ -92,10 +92,14 @@ public final class Redaction {
     return name -> !words.contains(name) && isLiteral.test(name);
   }
 
+  private static LiteralMask maskSql(JobStatus status) {
+    return LiteralMask.maskSql(status.sql(), Set.copyOf(status.metadata().literalNameOffsets()));
+  }
+
   private static JobStatus redactStatus(
       JobStatus status, Predicate<String> isLiteralName, boolean isRedacted) {
     ObjectNode root = Serialization.JSON.valueToTree(status);
-    root.put("sql", LiteralMask.maskSql(status.sql()).text());
+    root.put("sql", maskSql(status).text());
     root.withObjectProperty("metadata").put("redacted", isRedacted);
     ObjectNode parameters = root.withObject("/metadata/parameters");
     status.metadata().parameters().keySet().forEach(name -> parameters.put(name, REPLACEMENT));

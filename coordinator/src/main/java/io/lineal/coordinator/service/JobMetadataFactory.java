@@ -63,7 +63,8 @@ final class JobMetadataFactory {
                         : Stream.empty())
             .distinct()
             .toList(),
-        plan.settings().getValue(JobSettings.REDACT));
+        plan.settings().getValue(JobSettings.REDACT),
+        plan.literalNameOffsets());
   }
 
   /** A run without a cluster shares no slots, so its script may name a cluster's pool. */

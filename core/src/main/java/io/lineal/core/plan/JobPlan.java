@@ -1,5 +1,6 @@
 package io.lineal.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.ViewAccess;
 import io.lineal.core.table.Volume;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param jarUris the archives of user functions, in the store
  * @param volumes the local directories of the job's tables, which are pinned after planning
  * @param views for the check for write skew
+ * @param literalNameOffsets of the quoted names in {@code sql} that are made from literals
  */
 public record JobPlan(
     String sql,
@@ -25,8 +27,10 @@ public record JobPlan(
     @Nullable CatalogUpdate catalogUpdate,
     List<Volume> volumes,
     @Nullable FallbackPlan fallback,
-    ViewAccess views) {
+    ViewAccess views,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> literalNameOffsets) {
   public JobPlan {
+    literalNameOffsets = Objects.requireNonNullElse(literalNameOffsets, List.of());
     volumes = Objects.requireNonNullElse(volumes, List.of());
     views = Objects.requireNonNullElse(views, ViewAccess.NONE);
   }
@@ -38,7 +42,17 @@ public record JobPlan(
       Settings settings,
       long submitTimeMicros,
       List<String> jarUris) {
-    this(sql, stages, settings, submitTimeMicros, jarUris, null, List.of(), null, ViewAccess.NONE);
+    this(
+        sql,
+        stages,
+        settings,
+        submitTimeMicros,
+        jarUris,
+        null,
+        List.of(),
+        null,
+        ViewAccess.NONE,
+        List.of());
   }
 
   public JobPlan withVolumes(List<Volume> newVolumes) {
@@ -51,7 +65,8 @@ public record JobPlan(
         catalogUpdate,
         newVolumes,
         fallback,
-        views);
+        views,
+        literalNameOffsets);
   }
 
   public JobPlan withJarUris(List<String> newJarUris) {
@@ -64,7 +79,8 @@ public record JobPlan(
         catalogUpdate,
         volumes,
         fallback,
-        views);
+        views,
+        literalNameOffsets);
   }
 
   public JobPlan withFallback(@Nullable FallbackPlan newFallback) {
@@ -77,7 +93,8 @@ public record JobPlan(
         catalogUpdate,
         volumes,
         newFallback,
-        views);
+        views,
+        literalNameOffsets);
   }
 
   /** Returns {@link #stages} and those of the fallback, in the order of ids. */

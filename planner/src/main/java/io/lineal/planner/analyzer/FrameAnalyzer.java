@@ -132,7 +132,8 @@ final class FrameAnalyzer {
       case "rename" -> FrameProjections.renameColumns(step);
       case "rename_all" -> FrameProjections.renameAllColumns(step);
       case "name_by_values" -> {
-        step.getStrings(1).forEach(context.namespace().literalNames::addName);
+        // The first column has the constant name "key".
+        step.getStrings(1).stream().skip(1).forEach(context.namespace().literalNames::addName);
         yield FrameProjections.renameAllColumns(step);
       }
       case "complete" -> FrameSchemas.checkComplete(step);

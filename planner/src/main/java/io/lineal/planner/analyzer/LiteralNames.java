@@ -1,9 +1,12 @@
 package io.lineal.planner.analyzer;
 
+import com.google.common.collect.Sets;
 import io.lineal.core.type.Field;
+import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.parser.LiteralMask;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -30,6 +33,22 @@ final class LiteralNames {
 
   boolean hasName(String name) {
     return names.contains(name);
+  }
+
+  /**
+   * A client quotes such names when it expands {@code sum()} after a pivot, for example. The name
+   * of a table's column is no secret, also if a value equals it.
+   */
+  List<Integer> findOffsets(String sql, ColumnRegistry registry) {
+    if (names.isEmpty() || sql.indexOf('`') < 0) {
+      return List.of();
+    }
+    Set<String> hiddenNames = Sets.difference(names, registry.listLeafNames());
+    return LiteralMask.maskSql(sql).quotedNames().entrySet().stream()
+        .filter(entry -> hiddenNames.contains(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
   }
 
   /** Returns those of {@code fields} and of their nested fields. */

@@ -164,6 +164,11 @@ public final class ScriptAnalyzer {
     return List.of();
   }
 
+  /** Returns where {@code script} quotes a name that the analysis has made from a literal. */
+  public List<Integer> findLiteralNameOffsets(String script) {
+    return context.namespace().literalNames.findOffsets(script, context.registry());
+  }
+
   /** Returns the columns of the result, with their types before they are made storable. */
   public List<ColumnDescription> describeResult() {
     if (resultRows == null && callResult != null) {

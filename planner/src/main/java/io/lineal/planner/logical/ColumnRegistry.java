@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,14 @@ public final class ColumnRegistry {
 
   public String getName(ColumnReference column) {
     return definitions.get(column.index()).name();
+  }
+
+  /** Returns the names of the columns that are not computed, such as those of tables. */
+  public Set<String> listLeafNames() {
+    return definitions.stream()
+        .filter(definition -> definition.sources().isEmpty() && definition.position() == null)
+        .map(Definition::name)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the values from which {@code column} is computed. */

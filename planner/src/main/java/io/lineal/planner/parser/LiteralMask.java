@@ -3,8 +3,10 @@ package io.lineal.planner.parser;
 import com.google.common.base.CharMatcher;
 import java.io.StringReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -13,8 +15,9 @@ import java.util.regex.Pattern;
  * and columns stay valid.
  *
  * @param values the masked strings and numbers
+ * @param quotedNames the unmasked names in backticks, by the offset of the first backtick
  */
-public record LiteralMask(String text, Set<String> values) {
+public record LiteralMask(String text, Set<String> values, Map<Integer, String> quotedNames) {
   private static final Pattern NUMBER = Pattern.compile("\\.?\\d.*");
   private static final Pattern SHORT_NUMBER = Pattern.compile("-?\\d{1,3}");
 
@@ -31,8 +34,17 @@ public record LiteralMask(String text, Set<String> values) {
         || mask.values().stream().anyMatch(value -> !value.isBlank() && !isShortNumber(value));
   }
 
-  /** Only tokens that are known to be no literals are kept, so a lexical error masks the rest. */
   public static LiteralMask maskSql(String sql) {
+    return maskSql(sql, Set.of());
+  }
+
+  /**
+   * Only tokens that are known to be no literals are kept, so a lexical error masks the rest.
+   *
+   * @param literalNameOffsets of the quoted names to mask too
+   */
+  public static LiteralMask maskSql(String sql, Set<Integer> literalNameOffsets) {
+    Map<Integer, String> quotedNames = new HashMap<>();
     char[] masked = sql.toCharArray();
     for (int index = 0; index < masked.length; index++) {
       masked[index] = Character.isWhitespace(masked[index]) ? masked[index] : '?';
@@ -55,7 +67,8 @@ public record LiteralMask(String text, Set<String> values) {
         int start = positions.getStartOffset(token);
         int end = positions.getEndOffset(token);
         String image = sql.substring(start, end);
-        int quoteIndex = image.startsWith("`") ? -1 : findQuote(image);
+        int quoteIndex =
+            !image.startsWith("`") ? findQuote(image) : literalNameOffsets.contains(start) ? 0 : -1;
         isSetValue &= token.kind != SparkGrammarConstants.SEMICOLON;
         if (quoteIndex == image.length() - 1) {
           break;
@@ -69,6 +82,9 @@ public record LiteralMask(String text, Set<String> values) {
           values.add(image);
         } else if (token.kind != SparkGrammarConstants.CONTINUED_COMMENT) {
           sql.getChars(start, end, masked, start);
+          if (image.length() > 1 && image.startsWith("`")) {
+            quotedNames.put(start, image.substring(1, image.length() - 1).replace("``", "`"));
+          }
         }
         if (token.kind == SparkGrammarConstants.SEMICOLON) {
           statement.clear();
@@ -80,7 +96,7 @@ public record LiteralMask(String text, Set<String> values) {
     } catch (TokenMgrError _) {
       // The rest stays masked.
     }
-    return new LiteralMask(new String(masked), values);
+    return new LiteralMask(new String(masked), values, quotedNames);
   }
 
   /** {@code tokens} are the first two of a statement. */

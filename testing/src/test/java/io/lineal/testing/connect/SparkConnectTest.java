@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
+import io.lineal.client.JobSummary;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
@@ -101,6 +102,9 @@ class SparkConnectTest {
       assertThat(cluster.createClient().listJobs(100, null))
           .extracting(job -> job.metadata().submitter())
           .containsOnly("analyst", "nightly");
+      for (JobSummary job : cluster.createClient().listJobs(100, null)) {
+        assertThat(cluster.createClient().getJobStatus(job.jobId()).sql()).doesNotContain("a@b");
+      }
     }
   }
 
