@@ -200,6 +200,40 @@ class ListingTest(SessionTest):
             self.spark.range(5).write.mode("overwrite").parquet(f"{path}/day={day}")
             self.assertRaisesRegex(errors.PySparkException, "INPUT_CHANGED", days.count)
 
+    def test_a_reader_keeps_its_inferred_schema(self):
+        first_day = '{"code": "A7", "coupon": "x", "price": 1.5}\n'
+        self.write_file("events/day=1/part.json", first_day)
+        self.write_file("events/day=2/part.json", '{"code": 9, "price": 2}\n')
+        events = self.spark.read.json(str(self.directory / "events"))
+        cached = events.select("*").cache()
+        rows = read_rows(cached)
+        self.write_file("events/day=1/part.json", first_day * 2)
+        self.assertEqual(repr(read_rows(events.where("day = 2"))), "[('9', None, 2.0, 2)]")
+        self.assertEqual(read_rows(cached), rows)
+        self.assertRaisesRegex(errors.PySparkException, "INPUT_CHANGED", events.collect)
+
+    def test_a_csv_reader_keeps_its_integer_types_until_a_refresh(self):
+        path = str(self.directory / "days")
+        self.write_file("days/day=1/part.csv", "a,b\n1,3000000000\n")
+        self.write_file("days/day=2/part.csv", "a,b\n2,3\n")
+        days = self.spark.read.csv(path, header=True, inferSchema=True)
+        cached = days.select("a").cache()
+        self.assertEqual(cached.count(), 2)
+        self.write_file("days/day=1/part.csv", "a,b\n3000000000,10\n")
+        self.assertEqual([read_rows(cached), read_rows(days.where("day = 2"))], [[(1,), (2,)], [(2, 3, 2)]])
+        self.assertEqual(days.select("a", "b").dtypes, [("a", "int"), ("b", "bigint")])
+        self.spark.catalog.refreshByPath(path)
+        self.assertEqual(days.select("a", "b").dtypes, [("a", "bigint"), ("b", "int")])
+
+    def test_a_stored_sample_follows_the_time_zone_and_the_options(self):
+        path = self.write_file("times.csv", "1970-01-01 09:00:00\n")
+        seconds = self.spark.read.csv(path, "t timestamp").selectExpr("bigint(t)")
+        for zone, expected in [("UTC", 32400), ("Asia/Tokyo", 0)]:
+            self.spark.conf.set(TIME_ZONE, zone)
+            self.assertEqual(read_rows(seconds), [(expected,)])
+        path = self.write_file("ids.json", '{"id": 1}\n')
+        self.assertEqual(read_rows(self.spark.sql(f"SELECT * FROM json.`{path}`, text.`{path}`")), [(1, '{"id": 1}')])
+
     def test_only_cached_rows_outlast_their_files(self):
         self.write_rows("source", 1)
         self.write_rows("other", 2)

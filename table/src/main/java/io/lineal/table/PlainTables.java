@@ -1,30 +1,26 @@
 package io.lineal.table;
 
-import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;
-import io.lineal.core.table.InputFile;
-import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableVersion;
-import io.lineal.core.type.Field;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.files.FileTable;
+import io.lineal.table.files.ReadableSample;
+import io.lineal.table.files.StoredListing;
 import io.lineal.table.files.TableListing;
 import io.lineal.table.iceberg.VersionListing;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the tables that consist of plain files. */
@@ -72,18 +68,42 @@ final class PlainTables {
       boolean isDirectory,
       @Nullable TableVersion version) {
     Map<String, String> options = new TreeMap<>(definition.options());
-    boolean hasReader = options.remove(SharedInputs.READER_OPTION) != null;
-    if ("json".equals(options.get("format"))
+    options.remove(SharedInputs.READER_OPTION);
+    TableDefinition plain = new TableDefinition(definition.path(), options);
+    Supplier<TableListing> lister = () -> listFiles(name, plain);
+    StoredListing stored =
+        inputs.loadReaderListing(
+            definition,
+            () -> {
+              TableListing all = lister.get();
+              all.loadAllFiles();
+              FileTable first = openFiles(name, plain, isDirectory, version, all, null);
+              return StoredListing.encodeListing(all, first == null ? null : first.getSample());
+            });
+    TableListing files =
+        stored != null
+            ? stored.restoreFiles()
+            : resolver.isDeclared(name) ? inputs.listFiles(definition, lister) : lister.get();
+    FileTable table =
+        openFiles(
+            name, plain, isDirectory, version, files, stored == null ? null : stored.sample());
+    if (table != null
+        && "json".equals(options.get("format"))
         && new ReadOptions(options).infersSparkTypes()
         && inputs.registerSampledPath(definition.path())) {
       // A program can act on df.columns, so any of its results may depend on a missing key.
-      options.putIfAbsent("check_columns", "true");
+      table.requireAllColumns();
     }
-    TableDefinition plain = new TableDefinition(definition.path(), options);
-    TableListing files =
-        resolver.isDeclared(name)
-            ? inputs.listFiles(definition, () -> listFiles(name, plain))
-            : listFiles(name, plain);
+    return table;
+  }
+
+  private @Nullable FileTable openFiles(
+      String name,
+      TableDefinition definition,
+      boolean isDirectory,
+      @Nullable TableVersion version,
+      TableListing files,
+      @Nullable ReadableSample knownSample) {
     if (fileCheck != null) {
       files.restrictFiles(fileCheck);
     }
@@ -107,64 +127,7 @@ final class PlainTables {
               .formatted(name));
     }
     ZoneId zone = settings.getValue(SqlSettings.TIME_ZONE);
-    try {
-      return new FileTable(store, name, plain, files, zone, _ -> true);
-    } catch (LinealException e) {
-      if (!hasReader || e.getCode() != ErrorCode.INPUT_CHANGED) {
-        throw e;
-      }
-      // A filter may skip the changed files, and a cached DataFrame needs only the columns.
-      TableListing current = listFiles(name, plain);
-      Set<InputFile> unchanged = files.findCommonFiles(current);
-      return unchanged.isEmpty()
-          ? new OutdatedFiles(new FileTable(store, name, plain, current, zone, _ -> true), e)
-          : new FileTable(store, name, plain, files, zone, unchanged::contains);
-    }
-  }
-
-  /**
-   * Has the schema of the current files, but cannot be scanned, because all listed ones have
-   * changed.
-   */
-  private record OutdatedFiles(FileTable current, LinealException cause) implements Catalog.Table {
-    @Override
-    public List<Field> getSchema() {
-      return current.getSchema();
-    }
-
-    @Override
-    public long estimateRowCount() {
-      return current.estimateRowCount();
-    }
-
-    @Override
-    public Catalog.ColumnStatistics estimateStatistics(int column) {
-      return current.estimateStatistics(column);
-    }
-
-    @Override
-    public Function<InputFile, String> findFileNamer() {
-      return current.findFileNamer();
-    }
-
-    @Override
-    public List<String> listLocations() {
-      return current.listLocations();
-    }
-
-    @Override
-    public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-      if (pruningPredicate instanceof Expression.Literal literal
-          && Boolean.FALSE.equals(JavaValues.getValue(literal))) {
-        // The analyzer only describes the table this way.
-        return current.planScan(columns, pruningPredicate);
-      }
-      throw new LinealException(
-          ErrorCode.INPUT_CHANGED,
-          "The files of a DataFrame have changed since its first use; create it again, or call spark.catalog.refreshByPath. "
-              + cause.getMessage(),
-          cause);
-    }
+    return new FileTable(store, name, definition, files, zone, knownSample);
   }
 
   private static boolean isOwnMetadata(ListedFile file) {

@@ -3,11 +3,13 @@ package io.lineal.table;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.table.files.StoredListing;
 import io.lineal.table.files.TableListing;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +22,10 @@ public final class SharedInputs {
   /** Keeps listings, and what the client knows of their tables, beyond one action. */
   public interface ListingStore {
     /**
-     * Returns the listing under {@code readerKey}, which {@code lister} supplies the first time.
+     * Returns the listing of one table of a reader, which {@code lister} supplies the first time.
      */
-    byte[] loadListing(String readerKey, List<String> patterns, Supplier<byte[]> lister);
+    byte[] loadListing(
+        String readerKey, String tableKey, List<String> patterns, Supplier<byte[]> lister);
 
     /** Records that the client has received columns that were inferred from {@code path}. */
     void markDescribed(String path);
@@ -44,6 +47,7 @@ public final class SharedInputs {
 
   private final @Nullable ListingStore listingStore;
   private final SharedLoads<TableListing> listings = new SharedLoads<>();
+  private final SharedLoads<StoredListing> readerListings = new SharedLoads<>();
   private final Set<String> sampledPaths = ConcurrentHashMap.newKeySet();
   private LoadedVersions versions = LoadedVersions.NONE;
   private @Nullable Instant time;
@@ -95,17 +99,22 @@ public final class SharedInputs {
   }
 
   TableListing listFiles(TableDefinition definition, Supplier<TableListing> lister) {
+    return listings.loadOnce(definition.toString(), lister);
+  }
+
+  /** Returns null unless {@code definition} is that of a reader that keeps its listing. */
+  @Nullable StoredListing loadReaderListing(TableDefinition definition, Supplier<byte[]> lister) {
     String readerKey = definition.options().get(READER_OPTION);
     if (readerKey == null || listingStore == null) {
-      return listings.loadOnce(definition.toString(), lister);
+      return null;
     }
-    // A query can have several paths.
-    String key = readerKey + "/" + Digests.computeDigest(definition.path());
-    return listings.loadOnce(
-        key,
+    // A query can have several paths, and read one with several formats or options.
+    String tableKey =
+        Digests.computeDigest(definition.path() + new TreeMap<>(definition.options()));
+    return readerListings.loadOnce(
+        tableKey,
         () ->
-            TableListing.decodeFiles(
-                listingStore.loadListing(
-                    key, definition.getUris(), () -> lister.get().encodeFiles())));
+            StoredListing.decodeListing(
+                listingStore.loadListing(readerKey, tableKey, definition.getUris(), lister)));
   }
 }

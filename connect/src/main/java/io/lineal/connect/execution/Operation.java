@@ -39,11 +39,13 @@ final class Operation implements QueryRunner {
   final Session session;
   final String key;
   final OperationLog log;
+  private final Listings listings;
   private final SharedInputs inputs;
   private volatile boolean isInterrupted;
 
   Operation(SessionJobService jobs, Session session, String key) {
-    this.inputs = new SharedInputs(new Listings(session));
+    this.listings = new Listings(session);
+    this.inputs = new SharedInputs(listings);
     this.jobs = jobs.restrictToCaller(session.caller()).shareInputs(inputs);
     this.session = session;
     this.key = key;
@@ -197,6 +199,11 @@ final class Operation implements QueryRunner {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     jobs.readResult(job.jobId(), 0, row -> collectedRows.addRow(rows, rowMapper.apply(row)));
     return rows;
+  }
+
+  @Override
+  public List<Integer> loadIntColumns(String readerKey, Supplier<List<Integer>> inference) {
+    return listings.loadIntColumns(readerKey, inference);
   }
 
   @Override

@@ -9,11 +9,15 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores what DataFrames keep, their scopes and listings, in the directories of their sessions. */
 final class FrameFiles {
   static final String LISTING_PREFIX = "listing-";
+
+  /** Follows a listing's id in the name of the types that a job has inferred from its files. */
+  static final String TYPES_SUFFIX = "-types";
 
   private record StoredScope(int byteCount, QueryScope scope) {}
 
@@ -100,7 +104,10 @@ final class FrameFiles {
       Threads.runLoggingFailure(
           () ->
               store.deleteObjects(
-                  entries.stream().map(entry -> getListingUri(session, entry.id())).toList()));
+                  entries.stream()
+                      .flatMap(entry -> Stream.of(entry.id(), entry.id() + TYPES_SUFFIX))
+                      .map(id -> getListingUri(session, id))
+                      .toList()));
     }
   }
 

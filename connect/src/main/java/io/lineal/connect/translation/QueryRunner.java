@@ -18,6 +18,9 @@ public interface QueryRunner {
   List<List<@Nullable Object>> collectRows(
       String sql, UnaryOperator<List<@Nullable Object>> rowMapper);
 
+  /** Runs {@code inference} once per listing of a reader that this request has described. */
+  List<Integer> loadIntColumns(String readerKey, Supplier<List<Integer>> inference);
+
   /**
    * Returns the result of a {@code spark.catalog} request that is the input of another relation.
    */

@@ -138,6 +138,14 @@ final class ReadTranslator {
   /** Spark infers INT if all values fit, for which it also reads all files. */
   private Step narrowIntegers(String filesId) {
     List<Field> fields = new ArrayList<>(describeStep(filesId));
+    for (int index : relations.loadIntColumns(() -> findIntColumns(filesId, fields))) {
+      fields.set(index, new Field(fields.get(index).name(), DataType.INT));
+    }
+    return new Step("to_schema", filesId)
+        .addAll(Lists.map(fields, field -> Types.formatDeclaration(field.name(), field.type())));
+  }
+
+  private List<Integer> findIntColumns(String filesId, List<Field> fields) {
     List<Integer> indexes =
         Lists.findIndexes(fields, field -> field.type().equals(DataType.BIGINT));
     List<String> tests =
@@ -153,13 +161,7 @@ final class ReadTranslator {
         tests.isEmpty()
             ? List.of()
             : relations.collectRows(new Step("project", filesId).addAll(tests)).getFirst();
-    for (int i = 0; i < indexes.size(); i++) {
-      if (Objects.equals(fits.get(i), true)) {
-        fields.set(indexes.get(i), new Field(fields.get(indexes.get(i)).name(), DataType.INT));
-      }
-    }
-    return new Step("to_schema", filesId)
-        .addAll(Lists.map(fields, field -> Types.formatDeclaration(field.name(), field.type())));
+    return Lists.select(indexes, Lists.findIndexes(fits, Boolean.TRUE::equals));
   }
 
   private List<Field> describeStep(String stepId) {

@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.spark.connect.proto.Aggregate;
 import org.apache.spark.connect.proto.CollectMetrics;
@@ -70,6 +71,11 @@ final class RelationTranslator {
       options.put(SharedInputs.READER_OPTION, readerKey);
     }
     return options;
+  }
+
+  /** Returns the result of {@code inference}, which the current reader keeps with its listing. */
+  List<Integer> loadIntColumns(Supplier<List<Integer>> inference) {
+    return readerKey == null ? inference.get() : runner.loadIntColumns(readerKey, inference);
   }
 
   String qualifyTableName(String name) {

@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,11 +39,19 @@ public record SchemaGuesses(Map<String, MixedText> mixedTextsByPath, @Nullable L
   /**
    * An assumption about which of a CSV file's first lines are a title, a header or data.
    *
-   * @param error names the option that confirms or corrects the assumption
+   * @param message names the option that confirms or corrects the assumption
    * @param isDisplayable whether {@code SELECT *} may return the rows: the column types support the
    *     assumption, and the result shows each line, either as column names or as a row
    */
-  public record LayoutGuess(LinealException error, boolean isDisplayable) {}
+  public record LayoutGuess(ErrorCode code, String message, boolean isDisplayable) {
+    public LayoutGuess(LinealException error, boolean isDisplayable) {
+      this(error.getCode(), String.valueOf(error.getMessage()), isDisplayable);
+    }
+
+    public LinealException error() {
+      return new LinealException(code, message);
+    }
+  }
 
   public SchemaGuesses confirmLayout() {
     return new SchemaGuesses(mixedTextsByPath, null);

@@ -29,7 +29,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +42,7 @@ public final class FileTable implements Catalog.Table {
   private final String name;
   private final List<String> patterns;
   private final FileFormat format;
+  private final ReadableSample readable;
   private final FileSample sample;
   private final List<Field> schema;
   private final TableListing listing;
@@ -59,14 +59,17 @@ public final class FileTable implements Catalog.Table {
   private SchemaGuesses guesses;
   private Map<String, String> scanOptions;
 
-  /** Infers the schema of {@code listing} from the files that {@code isReadable} accepts. */
+  /**
+   * Samples the files of {@code listing}, unless {@code knownSample} is an earlier table's sample
+   * of them.
+   */
   public FileTable(
       Store store,
       String name,
       TableDefinition definition,
       TableListing listing,
       ZoneId timeZone,
-      Predicate<InputFile> isReadable) {
+      @Nullable ReadableSample knownSample) {
     this.name = name;
     this.patterns = definition.getUris();
     Map<String, String> options = new TreeMap<>(definition.options());
@@ -84,20 +87,24 @@ public final class FileTable implements Catalog.Table {
     HivePartitions sampledPartitions =
         new HivePartitions(TableListing.describeGroups(sampled.groups()), mode, partitionZone);
     List<InputFile> candidates =
-        selectCandidates(sampled.groups(), Math.max(sampleCount, MAX_CANDIDATE_COUNT), isReadable);
+        selectCandidates(sampled.groups(), Math.max(sampleCount, MAX_CANDIDATE_COUNT));
     FileFormat detected = detector.detectFormat(store, candidates.getFirst());
-    ReadableSample readable =
-        ReadableSample.readSample(
-            store,
-            candidates,
-            sampleCount,
-            files ->
-                FileSample.read(
-                    store, detected, options, files, timeZone, sampledPartitions.getNames()));
+    this.readable =
+        knownSample != null
+            ? knownSample
+            : ReadableSample.readSample(
+                store,
+                candidates,
+                sampleCount,
+                files ->
+                    FileSample.read(
+                        store, detected, options, files, timeZone, sampledPartitions.getNames()));
     long sampledBytes =
         sampled.groups().stream().mapToLong(group -> group.files().byteCount()).sum();
     this.format = detected;
-    this.scanOptions = readable.sample().options();
+    this.scanOptions = new TreeMap<>(readable.sample().options());
+    // The session's zone may have changed since an earlier sample.
+    scanOptions.put("time_zone", options.getOrDefault("time_zone", timeZone.getId()));
     this.sample = readable.sample();
     this.scale = sampled.scale() * sampledBytes / Math.max(readable.byteCount(), 1);
     List<Field> declaredSchema =
@@ -120,15 +127,14 @@ public final class FileTable implements Catalog.Table {
   }
 
   /** Checks the names of all files, and returns evenly spaced ones that include the last. */
-  private List<InputFile> selectCandidates(
-      List<DirectoryFiles> groups, int minCount, Predicate<InputFile> isReadable) {
+  private List<InputFile> selectCandidates(List<DirectoryFiles> groups, int minCount) {
     int remainingCount = groups.stream().mapToInt(group -> group.files().fileCount()).sum();
     int step = Math.max(1, remainingCount / minCount);
     List<InputFile> candidates = new ArrayList<>();
     for (DirectoryFiles group : groups) {
       for (InputFile file : group.files().decodeFiles()) {
         detector.addName(file.uri());
-        if ((--remainingCount % step == 0 || candidates.isEmpty()) && isReadable.test(file)) {
+        if (--remainingCount % step == 0 || candidates.isEmpty()) {
           candidates.add(file);
         }
       }
@@ -157,6 +163,16 @@ public final class FileTable implements Catalog.Table {
     }
     listing.loadAllFiles();
     return allDirectories.get();
+  }
+
+  public ReadableSample getSample() {
+    return readable;
+  }
+
+  /** Makes every scan fail on a column outside the sample, unless an option says otherwise. */
+  public void requireAllColumns() {
+    scanOptions = new TreeMap<>(scanOptions);
+    scanOptions.putIfAbsent("check_columns", "true");
   }
 
   @Override

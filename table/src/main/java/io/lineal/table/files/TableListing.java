@@ -1,17 +1,10 @@
 package io.lineal.table.files;
 
-import io.lineal.core.Serialization;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.table.InputFile;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.Samples;
 import io.lineal.storage.Store;
 import io.lineal.table.TableDefinition;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -27,8 +20,6 @@ public final class TableListing {
    * @param scale the table's estimated size, as a multiple of theirs
    */
   record Sample(List<DirectoryFiles> groups, double scale) {}
-
-  private record StoredFiles(List<DirectoryFiles> groups) {}
 
   private List<DirectoryFiles> groups;
   private @Nullable PartitionTree tree;
@@ -80,41 +71,6 @@ public final class TableListing {
         null);
   }
 
-  /** Lists all files, and returns them in the form that {@link #decodeFiles} reads. */
-  public byte[] encodeFiles() {
-    try {
-      return Serialization.BINARY.writeValueAsBytes(new StoredFiles(loadFiles(_ -> true)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  public static TableListing decodeFiles(byte[] content) {
-    try {
-      return new TableListing(
-          Serialization.BINARY.readValue(content, StoredFiles.class).groups(), null);
-    } catch (IOException e) {
-      throw new LinealException(
-          ErrorCode.CORRUPT_INPUT,
-          "A DataFrame's list of files is damaged; create the DataFrame again",
-          e);
-    }
-  }
-
-  /** Returns the files that have data, and that {@code other} has in the same version. */
-  public Set<InputFile> findCommonFiles(TableListing other) {
-    Set<InputFile> files = decodeAllFiles();
-    files.retainAll(other.decodeAllFiles());
-    files.removeIf(file -> file.size() == 0);
-    return files;
-  }
-
-  private Set<InputFile> decodeAllFiles() {
-    Set<InputFile> files = new HashSet<>();
-    loadFiles(_ -> true).forEach(group -> files.addAll(group.files().decodeFiles()));
-    return files;
-  }
-
   /** Lets {@code fileCheck} refuse each file before it is read, also one that is listed later. */
   public void restrictFiles(Consumer<String> fileCheck) {
     if (tree != null) {
@@ -140,7 +96,7 @@ public final class TableListing {
     return tree == null;
   }
 
-  void loadAllFiles() {
+  public void loadAllFiles() {
     groups = loadFiles(_ -> true);
     directories = describeGroups(groups);
     tree = null;
