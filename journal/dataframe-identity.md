@@ -32,7 +32,7 @@ PySpark resends a request only if it has had no response, so the jobs before an 
 ## Listings
 
 A cutoff by modification time needs no storage, but a moved file keeps its time. So the listing is stored, and as in Spark it is complete: a partition filter no longer saves requests at a DataFrame's first use.
-If sampled files of a stored listing have changed, the schema comes from the others. A cached DataFrame needs a schema even if all have changed, so that table has the current files' schema, and refuses only a scan.
+The sample is stored with the listing, because [a second inference](bugs/formats/reader-inferred-its-schema-again.md) gave other columns once files had changed.
 Views keep reading the current files, because the manual promises that.
 
 The first version deadlocked: `CREATE TEMPORARY VIEW` was analyzed under the session's lock, which the planner's thread needed for the listing.

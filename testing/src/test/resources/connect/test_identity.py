@@ -210,7 +210,7 @@ class ListingTest(SessionTest):
         self.write_file("events/day=1/part.json", first_day * 2)
         self.assertEqual(repr(read_rows(events.where("day = 2"))), "[('9', None, 2.0, 2)]")
         self.assertEqual(read_rows(cached), rows)
-        self.assertRaisesRegex(errors.PySparkException, "INPUT_CHANGED", events.collect)
+        self.assertRaisesRegex(errors.PySparkException, "INPUT_CHANGED.*refreshByPath", events.collect)
 
     def test_a_csv_reader_keeps_its_integer_types_until_a_refresh(self):
         path = str(self.directory / "days")
@@ -233,6 +233,43 @@ class ListingTest(SessionTest):
             self.assertEqual(read_rows(seconds), [(expected,)])
         path = self.write_file("ids.json", '{"id": 1}\n')
         self.assertEqual(read_rows(self.spark.sql(f"SELECT * FROM json.`{path}`, text.`{path}`")), [(1, '{"id": 1}')])
+
+    def test_a_refresh_of_a_view_makes_its_readers_list_again(self):
+        self.write_file("other/1.json", '{"id": 1}\n')
+        other = self.spark.read.json(str(self.directory / "other"))
+        self.assertEqual(other.count(), 1)
+        self.write_file("other/2.json", '{"id": 2}\n')
+        for name, is_cached in [("cached", True), ("plain", False)]:
+            self.write_file(f"{name}/1.json", '{"id": 1}\n')
+            frame = self.spark.read.json(str(self.directory / name)).where("id > 0")
+            (frame.cache() if is_cached else frame).createTempView(name)
+            self.assertEqual(frame.count(), 1)
+            for count, refresh in enumerate([self.spark.catalog.refreshTable, lambda view: self.spark.sql(f"REFRESH TABLE {view}")], 2):
+                self.write_file(f"{name}/{count}.json", '{"id": 2}\n')
+                refresh(name)
+                self.assertEqual([frame.count(), self.spark.table(name).count()], [count] * 2)
+        self.assertEqual(other.count(), 1)
+
+    def test_a_write_keeps_the_listings_of_a_path_that_no_cache_reads(self):
+        path = str(self.directory / "orders")
+        self.assertEqual(self.spark.createDataFrame([("DE",)], "country string").cache().count(), 1)
+        self.write_rows("other", 0)
+        self.spark.read.parquet(str(self.directory / "other")).cache()
+        self.write_rows("orders", 1)
+        before = self.spark.read.parquet(path)
+        self.assertEqual(before.count(), 1)
+        self.spark.range(2, 3).write.mode("append").option("atomic", False).parquet(path)
+        self.assertEqual(read_rows(self.spark.read.parquet(path).exceptAll(before)), [(2,)])
+
+    def test_an_unread_cache_follows_each_write(self):
+        self.write_rows("source", 0)
+        frame = self.spark.read.parquet(str(self.directory / "source"))
+        frame.createTempView("source")
+        self.spark.catalog.cacheTable("source")
+        for start in [1, 2]:
+            self.assertEqual(frame.select("id").columns, ["id"])
+            self.write_rows("source", start)
+        self.assertEqual(read_rows(frame), [(2,)])
 
     def test_only_cached_rows_outlast_their_files(self):
         self.write_rows("source", 1)

@@ -13,6 +13,7 @@ import io.lineal.planner.parser.ViewStatement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.storage.Uris;
 import io.lineal.table.files.Globs;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -105,14 +106,16 @@ record CacheInvalidation(Operation operation) {
         changed.addAll(listSources(name));
       }
     }
-    // Cached rows must come from the written files. An entry has no sources until its first read.
-    if (operation.session.getRecord().caches().values().stream()
-        .anyMatch(
-            entry ->
-                entry.kind() == CacheEntry.Kind.CACHE
-                    && (entry.sources().isEmpty() || readsAny(entry, changed)))) {
-      new Listings(operation.session).refreshPaths(changed);
-    }
+    // Cached rows must come from the written files.
+    Set<String> cachedTargets = new HashSet<>(changed);
+    Collection<CacheEntry> entries = operation.session.getRecord().caches().values();
+    cachedTargets.removeIf(
+        target ->
+            entries.stream()
+                .noneMatch(
+                    entry ->
+                        entry.kind() == CacheEntry.Kind.CACHE && readsAny(entry, Set.of(target))));
+    new Listings(operation.session).refreshPaths(cachedTargets);
     discardRows(operationId, changed, removed);
   }
 
@@ -134,7 +137,15 @@ record CacheInvalidation(Operation operation) {
     }
   }
 
-  void refreshRelation(CacheUsage.Name name) {
+  /** The DataFrame that defines a view shares the view's cache, so its readers list again too. */
+  void refreshRelation(String quotedName) {
+    Caching caching = new Caching(operation);
+    CacheUsage.Name name = caching.resolveName(quotedName);
+    Set<String> sources = new HashSet<>(caching.listNameSources(quotedName));
+    CacheEntry entry = operation.session.getRecord().caches().get(name.key());
+    // The new files may have made the view's own query invalid.
+    sources.addAll(entry == null ? Set.of() : entry.sources());
+    new Listings(operation.session).refreshPatterns(sources);
     discardRows(operation.getId(), listSources(name.name()), Set.of(), name.key());
   }
 

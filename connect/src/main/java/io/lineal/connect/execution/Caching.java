@@ -11,6 +11,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.planner.session.CacheUsage;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.spark.connect.proto.CachedRemoteRelation;
 import org.apache.spark.connect.proto.Relation;
@@ -37,8 +38,8 @@ record Caching(Operation operation) {
     if (!relation.getCommon().hasPlanId()) {
       throw new LinealException(ErrorCode.INVALID_ARGUMENT, "A cached relation needs a plan_id");
     }
-    operation.describeQuery(new PlanTranslator(operation).translateRelation(relation));
-    addEntry(CacheKeys.formatFrameKey(relation), level, null);
+    Set<String> sources = listSources(new PlanTranslator(operation).translateRelation(relation));
+    addEntry(CacheKeys.formatFrameKey(relation), level, null, sources);
   }
 
   void cacheTable(String quotedName, StorageLevel level) {
@@ -46,7 +47,24 @@ record Caching(Operation operation) {
     addEntry(
         name.key(),
         level,
-        (name.isTemporaryView() ? CacheUsage.VIEW_PREFIX : CacheUsage.TABLE_PREFIX) + name.name());
+        (name.isTemporaryView() ? CacheUsage.VIEW_PREFIX : CacheUsage.TABLE_PREFIX) + name.name(),
+        listNameSources(quotedName));
+  }
+
+  /** Returns the sources of a table or view, or none while a query of it is invalid. */
+  Set<String> listNameSources(String quotedName) {
+    try {
+      return listSources("TABLE " + quotedName);
+    } catch (LinealException e) {
+      if (e.getCode().getCategory() == ErrorCode.Category.TRANSIENT) {
+        throw e;
+      }
+      return Set.of();
+    }
+  }
+
+  private Set<String> listSources(String query) {
+    return operation.analyzeScript(query).cacheUsage().resultSources();
   }
 
   void uncacheRelation(Relation relation) {
@@ -178,13 +196,17 @@ record Caching(Operation operation) {
     return name == null ? CacheKeys.formatFrameKey(relation) : resolveName(name).key();
   }
 
-  private void addEntry(String key, StorageLevel level, @Nullable String ownerName) {
+  private void addEntry(
+      String key, StorageLevel level, @Nullable String ownerName, Set<String> sources) {
     String text =
         HexFormat.of()
             .formatHex(
                 (level.equals(StorageLevel.getDefaultInstance()) ? DEFAULT_LEVEL : level)
                     .toByteArray());
     operation.session.updateCaches(
-        entries -> entries.putIfAbsent(key, CacheEntry.createEmpty(Kind.CACHE, text, ownerName)));
+        entries ->
+            entries.putIfAbsent(
+                key,
+                CacheEntry.createEmpty(Kind.CACHE, text, ownerName).withContent(sources, null)));
   }
 }

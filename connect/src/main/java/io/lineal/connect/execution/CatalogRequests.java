@@ -129,8 +129,9 @@ record CatalogRequests(Operation operation) {
                       .anyMatch(request.getFunctionExists().getFunctionName()::equalsIgnoreCase));
       case DROP_TEMP_VIEW -> dropTemporaryView(request.getDropTempView().getViewName());
       case REFRESH_TABLE -> {
-        new CacheInvalidation(operation)
-            .refreshRelation(resolveName(request.getRefreshTable().getTableName()));
+        String name = quoteName(splitName(request.getRefreshTable().getTableName()));
+        new Caching(operation).resolveExistingName(name);
+        new CacheInvalidation(operation).refreshRelation(name);
         yield ArrowRows.EMPTY;
       }
       case REFRESH_BY_PATH -> {

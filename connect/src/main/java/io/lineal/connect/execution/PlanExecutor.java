@@ -14,7 +14,6 @@ import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.TableStatement;
 import io.lineal.planner.parser.ViewStatement;
-import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
 import java.util.List;
 import java.util.Locale;
@@ -251,11 +250,11 @@ record PlanExecutor(Operation operation, Responses responses, PlanTranslator tra
           new CacheFiller(operation).fillCaches("TABLE " + name);
         }
       } else if (statement instanceof Statement.Uncache uncache) {
-        CacheUsage.Name name = caching.resolveName(CatalogRequests.quoteName(uncache.name().names));
+        String name = CatalogRequests.quoteName(uncache.name().names);
         if (uncache.isRefresh()) {
           new CacheInvalidation(operation).refreshRelation(name);
         } else {
-          caching.removeEntry(name.key());
+          caching.removeEntry(caching.resolveName(name).key());
         }
       }
     }

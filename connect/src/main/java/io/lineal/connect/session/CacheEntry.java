@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param id names the table and the job that fills it, so other rows always get another id
  * @param storageLevel in hexadecimal; it is only reported back
  * @param ownerName the view or table by whose name the relation was cached
- * @param sources what the rows derive from, which is known before their job starts
+ * @param sources what the rows derive from, which is known before their job starts, and for a cache
+ *     from its creation
  * @param layout null until the table has the rows
  * @param maxPartId of a split: a part with at most this plan id precedes any change of the sources
  * @param openBound of a split: the upper bound of its latest part while parts above {@code
@@ -45,7 +46,9 @@ public record CacheEntry(
 
   /** Returns an entry that the next read fills again. */
   public CacheEntry discardRows() {
-    return createEmpty(kind, storageLevel, ownerName).withParts(maxPartId, openBound);
+    return createEmpty(kind, storageLevel, ownerName)
+        .withParts(maxPartId, openBound)
+        .withContent(kind == Kind.CACHE ? sources : Set.of(), null);
   }
 
   public CacheEntry handleSourceChange() {

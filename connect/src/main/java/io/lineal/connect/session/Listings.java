@@ -6,6 +6,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.table.SharedInputs;
 import io.lineal.table.files.Globs;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -114,6 +115,12 @@ public final class Listings implements SharedInputs.ListingStore {
                                             Globs.mayBeWithin(pattern, directory)
                                                 || Globs.mayBeWithin(
                                                     directory, Globs.unescapeText(pattern))))));
+  }
+
+  /** Makes the readers list again that have one of {@code patterns}. */
+  public void refreshPatterns(Set<String> patterns) {
+    updateEntries(
+        entries -> entries.removeIf(entry -> !Collections.disjoint(entry.patterns(), patterns)));
   }
 
   private void moveToFront(ListingEntry entry) {

@@ -116,9 +116,10 @@ final class CachedRelations {
     return readTable(entry.location(), entry.layout(), List.of(), node, context);
   }
 
-  CacheUsage describeUsage(QueryContext context) {
+  CacheUsage describeUsage(@Nullable Relation result, QueryContext context) {
+    Set<String> resultSources = result == null ? Set.of() : listSources(List.of(result.plan()));
     if (unstored.isEmpty()) {
-      return new CacheUsage(null, names);
+      return new CacheUsage(null, names, resultSources);
     }
     Unstored first = unstored.getFirst();
     return new CacheUsage(
@@ -129,7 +130,8 @@ final class CachedRelations {
                 Objects.requireNonNull(state.entries().get(first.key())).isOptional(),
                 context),
             listSources(List.of(first.rows().plan()))),
-        names);
+        names,
+        resultSources);
   }
 
   /** Returns the write that replaces the script's outputs, if the job is to store a relation. */

@@ -194,7 +194,7 @@ public final class ScriptAnalyzer {
   }
 
   public CacheUsage describeCacheUsage() {
-    return context.namespace().getCaches().describeUsage(context);
+    return context.namespace().getCaches().describeUsage(resultRows, context);
   }
 
   /** Returns the rows of the script's SHOW or DESCRIBE. */

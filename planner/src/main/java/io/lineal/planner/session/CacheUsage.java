@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param missing a cached relation that the script reads, that is not stored yet, and that reads no
  *     other such relation
  * @param names the targets of the script's CACHE, UNCACHE and REFRESH statements
+ * @param resultSources what the script's result derives from, in the form of {@link Missing}
  */
-public record CacheUsage(@Nullable Missing missing, List<Name> names) {
+public record CacheUsage(@Nullable Missing missing, List<Name> names, Set<String> resultSources) {
   public static final String VIEW_PREFIX = "view:";
   public static final String TABLE_PREFIX = "table:";
 
