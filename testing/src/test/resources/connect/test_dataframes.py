@@ -14,6 +14,7 @@ import pandas
 from pyspark import errors
 from pyspark.sql import Observation, SparkSession, Window
 from pyspark.sql import functions as F
+from pyspark.sql.types import StructType
 
 EXAMPLES = pathlib.Path(os.environ["LINEAL"]).parent.parent / "examples"
 sys.path.append(str(EXAMPLES))
@@ -229,6 +230,34 @@ class ReaderTest(SessionTest):
         self.assertNotIn("rare", self.spark.table("events").columns)
         for selection in [*selections, self.spark.read.json(root).select("id")]:
             self.assertRaisesRegex(errors.PySparkException, "'rare'", selection.collect)
+
+    def test_a_json_key_outside_the_sample_is_not_taken_for_absent(self):
+        for index in range(40):
+            self.write_file(f"t/{index:02}.json", '{"id": 1, "ip": 2%s}\n' % (', "rare": 50' if index == 1 else ""))
+
+        def read_files(**options):
+            return self.spark.read.options(sample_files=16, **options).json(str(self.directory / "t"))
+
+        def sum_united(frame, name="rare"):
+            other = self.spark.sql(f"SELECT 2 AS id, 7 AS {name}")
+            return frame.unionByName(other, allowMissingColumns=True).agg(F.sum(name))
+
+        read_files().createTempView("events")
+        self.spark.sql("SELECT 1 AS id, 7 AS rare").createTempView("refunds")
+        for dependent in [
+            sum_united(read_files()),
+            sum_united(read_files(mode="PERMISSIVE")),
+            sum_united(read_files(mode="DROPMALFORMED")),
+            sum_united(read_files().drop("ip").unionByName(self.spark.range(1))),
+            sum_united(read_files().withColumnRenamed("rare", "refund"), "refund"),
+            read_files().to(StructType.fromDDL("id long, RARE long")).agg(F.sum("rare")),
+            read_files().unpivot("id", None, "name", "value").groupBy("name").count(),
+            self.spark.sql("SELECT count(*) FROM events NATURAL JOIN refunds"),
+            self.spark.sql("SELECT id FROM refunds WHERE EXISTS (SELECT 1 FROM events WHERE id < rare)"),
+        ]:
+            self.assertRaisesRegex(errors.PySparkException, "CORRUPT_INPUT.*'rare'", dependent.collect)
+        independent = [sum_united(read_files(), "other"), sum_united(read_files().select("id")), sum_united(read_files(check_columns=False))]
+        self.assertEqual([read_rows(frame) for frame in independent], [[(7,)]] * 3)
 
     def test_a_recursive_lookup_reads_a_file_of_two_paths_once(self):
         self.write_file("t/a/1.csv", "1\n")

@@ -244,6 +244,11 @@ final class PlanningRun {
     }
 
     @Override
+    public void assumeAbsent(String name) {
+      table.assumeAbsent(name);
+    }
+
+    @Override
     public List<List<String>> listPastColumnNames() {
       return table.listPastColumnNames();
     }

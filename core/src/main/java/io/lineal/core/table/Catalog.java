@@ -46,6 +46,9 @@ public interface Catalog {
      */
     default void omitColumn(int column) {}
 
+    /** Notes that the script would have another result if the table had a column {@code name}. */
+    default void assumeAbsent(String name) {}
+
     /** Returns the column names of each schema that the table has had. */
     default List<List<String>> listPastColumnNames() {
       return List.of();

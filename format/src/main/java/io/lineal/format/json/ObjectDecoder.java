@@ -214,8 +214,10 @@ final class ObjectDecoder {
     Key key = keys.get(ByteBuffer.wrap(scanner.getBytes(), start, scanner.getPosition() - start));
     if (key == null) {
       String name = scanner.decodeText();
-      boolean isEmptyObject = rejectsUnknownKeys && options.isEmptyObject(pathPrefix + name);
-      if (rejectsUnknownKeys && !isEmptyObject && FieldNames.findField(knownFields, name) < 0) {
+      boolean isChecked =
+          rejectsUnknownKeys || (pathPrefix.isEmpty() && options.isAssumedAbsent(name));
+      boolean isEmptyObject = isChecked && options.isEmptyObject(pathPrefix + name);
+      if (isChecked && !isEmptyObject && FieldNames.findField(knownFields, name) < 0) {
         throw scanner.createError(
             start,
             "the key '%s' is not in the schema, which was inferred from a sample. Declare the option schema, or raise sample_bytes or sample_files%s"

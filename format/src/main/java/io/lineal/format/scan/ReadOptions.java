@@ -47,6 +47,9 @@ public record ReadOptions(Map<String, String> values) {
   /** Set by the planner for a column that the script omits from a selection of all columns. */
   public static final String OMITTED_PREFIX = "sample.omitted.";
 
+  /** Set by the planner for a JSON key, in lower case, on whose absence the script relies. */
+  public static final String ABSENT_PREFIX = "sample.absent.";
+
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
   private static final List<String> COMMON_NAMES =
@@ -156,6 +159,10 @@ public record ReadOptions(Map<String, String> values) {
 
   public boolean isOmittedField(Field field) {
     return values.containsKey(OMITTED_PREFIX + field.name());
+  }
+
+  public boolean isAssumedAbsent(String key) {
+    return values.containsKey(ABSENT_PREFIX + key.toLowerCase(Locale.ROOT));
   }
 
   public boolean isPartitionField(Field field) {

@@ -259,6 +259,10 @@ record ExpressionAnalyzer(QueryContext context, Scope scope, PlanBuilder builder
       if (value != null && (names.size() == 1 || !value.type().children().isEmpty())) {
         return getFields(value, names.subList(1, names.size()), node);
       }
+      if (names.size() == 1 && level.outer() != null) {
+        // A column of this level would take precedence over an outer one.
+        context.addAbsences(names, level.columns());
+      }
     }
     if (names.size() == 1 && NILADIC_FUNCTIONS.contains(first.toLowerCase(Locale.ROOT))) {
       return createCall(node, first.toLowerCase(Locale.ROOT));

@@ -167,6 +167,10 @@ final class FrameAggregations {
                 .filter(column -> ids.stream().noneMatch(id -> column.equals(id.source())))
                 .map(column -> new Item(step.getNode(), column))
                 .toList();
+    if (step.syntax().groups().size() <= 3) {
+      // Each further column would add rows, whichever columns the job then reads.
+      step.context().addOmissions(input.getColumns());
+    }
     if (values.isEmpty()) {
       throw SqlErrors.createInvalid(step.getNode(), "unpivot needs at least one value column");
     }

@@ -105,6 +105,9 @@ final class FrameProjections {
     for (int i = 0; i < step.getItems(1).size(); i++) {
       String oldName = step.getString(1, i);
       String newName = step.getString(2, i);
+      if (columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(oldName))) {
+        step.context().namespace().getColumnNames().addSkippedRename(oldName, newName);
+      }
       columns.replaceAll(
           column ->
               column.name().equalsIgnoreCase(oldName)

@@ -94,6 +94,7 @@ record FrameSchemas(FrameStep step, ExpressionAnalyzer analyzer, boolean permits
 
   private Relation selectFields(Relation input, List<Field> fields, boolean casts) {
     List<NamedColumn> inputColumns = input.getVisibleColumns();
+    step.context().addAbsences(Lists.map(fields, Field::name), inputColumns);
     List<NamedValue> sources =
         Lists.map(inputColumns, column -> new NamedValue(column.name(), column.column()));
     List<Assignment> assignments = new ArrayList<>();

@@ -65,6 +65,8 @@ final class JoinAnalyzer {
       if (join.getConditionType() != JoinConditionType.NONE) {
         throw SqlErrors.createInvalid(join, "A NATURAL join takes no ON or USING");
       }
+      context.addAbsences(right.getNames(), left.getVisibleColumns());
+      context.addAbsences(left.getNames(), right.getVisibleColumns());
       return joinUsing(
           left,
           right,

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,18 @@ record QueryContext(
   /** Notes that the script takes all columns but {@code omitted}. */
   void addOmissions(List<NamedColumn> omitted) {
     namespace.getColumnNames().addOmissions(Lists.map(omitted, NamedColumn::column), registry);
+  }
+
+  /** Notes that the result depends on which of {@code names} are missing among {@code columns}. */
+  void addAbsences(List<String> names, List<NamedColumn> columns) {
+    Set<String> presentNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    columns.forEach(column -> presentNames.add(column.name()));
+    List<String> missingNames = Lists.filter(names, name -> !presentNames.contains(name));
+    if (!missingNames.isEmpty()) {
+      namespace
+          .getColumnNames()
+          .addAbsences(missingNames, Lists.map(columns, NamedColumn::column), registry);
+    }
   }
 
   /** Searches {@code scope} for a name that the script has written. */

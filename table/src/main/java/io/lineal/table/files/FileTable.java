@@ -251,6 +251,17 @@ public final class FileTable implements Catalog.Table {
   }
 
   @Override
+  public void assumeAbsent(String columnName) {
+    ReadOptions options = new ReadOptions(scanOptions);
+    if (format == FileFormat.JSON_LINES
+        && !options.hasDeclaredSchema()
+        && options.getFlag("check_columns", true)) {
+      scanOptions = new TreeMap<>(scanOptions);
+      scanOptions.put(ReadOptions.ABSENT_PREFIX + columnName.toLowerCase(Locale.ROOT), "true");
+    }
+  }
+
+  @Override
   public SchemaGuesses getGuesses() {
     return guesses;
   }
