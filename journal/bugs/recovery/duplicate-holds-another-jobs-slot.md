@@ -13,6 +13,6 @@ With six busy loops and two copies of the script on four cores, both runs withou
 | No duplicate while other jobs run | The other job may arrive later, and a hanging batch needs its duplicate |
 | Always cancel the later execution | A hanging original would never be replaced while other jobs wait |
 
-**Cost.** The execution with the most steps may be on the slower worker. A job that runs alone is not affected.
+**Cost.** The execution with the most steps may be on a slower worker, [by a factor of 2 at most](preemption-keeps-the-slow-execution.md). A job that runs alone is not affected.
 
 Tests in `SlotSharingTest`: `duplicatesOfEndlessTasksYieldTheirSlotsUntilAWaitingJobEnds`, `theDuplicateOfAHangingBatchKeepsItsSlot` and `aBatchThatHangsAfterItsDuplicateHasYieldedGetsAnother`.

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -44,6 +45,10 @@ class SlotSharingTest {
   /** The share of its time in which an endless batch gets a processor. */
   private double endlessCpuShare = 1;
 
+  /** Overrides {@code endlessCpuShare} for single batches. */
+  private final Map<Assignment, Double> cpuShares = new HashMap<>();
+
+  private final Map<Assignment, Long> usedCpuMillis = new HashMap<>();
   private final Set<Assignment> hangingBatches = new HashSet<>();
 
   @Test
@@ -128,6 +133,20 @@ class SlotSharingTest {
   }
 
   @Test
+  void aWaitingJobGetsTheSlotsOfDuplicatesAfterAFailover() {
+    List<Assignment> originals = startDuplicatedEndlessTasks();
+    runFor(10_000);
+    submitScanJob("job", TASK_COUNT, 64 * TASK_BYTES);
+    runFor(2000);
+
+    cluster.replaceLeader();
+    LongStream.rangeClosed(1, 2).forEach(cluster::registerWorker);
+
+    assertSucceeds("job", 40_000);
+    assertThat(cluster.assignments).containsAll(originals);
+  }
+
+  @Test
   void theDuplicateOfAHangingBatchKeepsItsSlot() {
     Assignment hanging = startDuplicatedEndlessTasks().getFirst();
     String jobId = hanging.getBatch().stage().jobId();
@@ -149,6 +168,41 @@ class SlotSharingTest {
     assertThat(listAssignments(jobId)).containsExactly(original);
 
     hangingBatches.add(original);
+    runFor(6000);
+
+    assertThat(listAssignments(jobId)).hasSize(2);
+  }
+
+  @Test
+  void aFastDuplicateKeepsItsSlotUntilItHasOvertakenASlowBatch() {
+    Assignment original = startDuplicatedEndlessTasks().getFirst();
+    String jobId = original.getBatch().stage().jobId();
+    Assignment duplicate = listAssignments(jobId).getLast();
+    cpuShares.put(original, 1.0);
+    runFor(20_000);
+    cpuShares.put(original, 0.01);
+    runFor(5000);
+
+    submitScanJob("job", TASK_COUNT, 64 * TASK_BYTES);
+    assertSucceeds("job", 60_000);
+    assertThat(listAssignments(jobId)).containsExactly(original, duplicate);
+
+    runFor(90_000);
+    submitScanJob(ENDLESS + "2", 1, 64 * TASK_BYTES);
+    submitScanJob("later", TASK_COUNT, 64 * TASK_BYTES);
+    assertSucceeds("later", 60_000);
+    assertThat(listAssignments(jobId)).containsExactly(duplicate);
+  }
+
+  @Test
+  void aBatchThatSlowsDownAfterItsDuplicateHasYieldedGetsAnother() {
+    Assignment original = startDuplicatedEndlessTasks().getFirst();
+    String jobId = original.getBatch().stage().jobId();
+    submitScanJob("job", TASK_COUNT, 64 * TASK_BYTES);
+    assertSucceeds("job", 30_000);
+    assertThat(listAssignments(jobId)).containsExactly(original);
+
+    cpuShares.put(original, 0.01);
     runFor(6000);
 
     assertThat(listAssignments(jobId)).hasSize(2);
@@ -324,7 +378,8 @@ class SlotSharingTest {
     for (Assignment batch : cluster.listStartedBatches(SLOT_COUNT)) {
       long millis = runningMillis.merge(batch, STEP_MILLIS, Long::sum);
       // Reported work keeps the leader from duplicating the batch.
-      long cpuMillis = isEndless(batch) ? (long) (endlessCpuShare * (double) millis) : millis;
+      double cpuShare = isEndless(batch) ? cpuShares.getOrDefault(batch, endlessCpuShare) : 1;
+      long cpuMillis = usedCpuMillis.merge(batch, (long) (cpuShare * STEP_MILLIS), Long::sum);
       if (!hangingBatches.contains(batch)) {
         cluster.reportProgress(batch, cpuMillis * 1_000_000, isEndless(batch) ? cpuMillis : 0);
       }

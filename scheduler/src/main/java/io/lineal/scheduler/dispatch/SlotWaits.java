@@ -87,7 +87,8 @@ public final class SlotWaits {
 
   /**
    * Of the executions of a batch that advance, only the one with the most steps keeps its slot. The
-   * others could save its job some time, but would keep another job waiting for just as long.
+   * others could save its job some time, but would keep another job waiting for just as long. One
+   * that is more than twice as fast stays, because it will soon have the most steps.
    */
   private void preemptDuplicates(StageRun run) {
     long nowMillis = timers.getNowMillis();
@@ -98,9 +99,11 @@ public final class SlotWaits {
               .filter(execution -> execution.getAgeMillis(nowMillis) >= PREEMPTION_DELAY_MILLIS)
               .sorted(Comparator.comparingLong(Execution::getStepCount).reversed())
               .toList();
-      if (candidates.size() > 1) {
-        candidates.getFirst().markDuplicatePreempted();
-        candidates.stream().skip(1).forEach(run.claims::revokeExecution);
+      for (Execution duplicate : candidates.stream().skip(1).toList()) {
+        if (candidates.getFirst().canReplace(duplicate)) {
+          candidates.getFirst().recordPreemption(duplicate);
+          run.claims.revokeExecution(duplicate);
+        }
       }
     }
   }

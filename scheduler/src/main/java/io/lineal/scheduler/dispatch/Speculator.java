@@ -421,7 +421,7 @@ public final class Speculator {
       StageRun run, TaskClaims.Claim claim, Execution delayed, @Nullable Worker worker) {
     boolean mustYield =
         jobs.getCount() > 1
-            && delayed.wasDuplicatePreempted()
+            && delayed.replacesPreemptedDuplicate()
             && delayed.isAdvancing(timers.getNowMillis());
     if (worker != null && !mustYield) {
       dispatcher.assignBatch(run, claim.tasks(), worker, false);

@@ -13,6 +13,9 @@ public final class Execution {
   /** An execution without a step for this long may hang. */
   private static final long MAX_STEP_INTERVAL_MILLIS = 5000;
 
+  /** The step rate is measured between two steps that are at least this far apart. */
+  private static final long MIN_RATE_INTERVAL_MILLIS = 2000;
+
   private final BatchId batch;
   private final Worker worker;
   private final boolean immediate;
@@ -21,12 +24,15 @@ public final class Execution {
   private boolean cancelled;
   private boolean owned;
   private boolean dependentOnPrefetch;
-  private boolean duplicatePreempted;
+  private double preemptedStepRate;
   private WorkerMessage.@Nullable BatchSucceeded report;
   private long reportTimeMillis;
   private long cpuNanos;
   private long stepCount;
   private long stepTimeMillis;
+  private long sampleStepCount;
+  private long sampleTimeMillis;
+  private double stepRate;
   private long inputRowCount;
   private List<BatchProgress.SourceWait> waits = List.of();
   private BatchProgress.@Nullable StoreWait storeWait;
@@ -92,13 +98,23 @@ public final class Execution {
     dependentOnPrefetch = true;
   }
 
-  /** Returns whether another execution of its tasks was cancelled to free a slot. */
-  public boolean wasDuplicatePreempted() {
-    return duplicatePreempted;
+  /** Returns whether the step rate of {@code other} is known, and at most twice its own. */
+  public boolean canReplace(Execution other) {
+    return matchesStepRate(other.stepRate);
   }
 
-  public void markDuplicatePreempted() {
-    duplicatePreempted = true;
+  /** Records that {@code duplicate} is cancelled in its favor, to free a slot. */
+  public void recordPreemption(Execution duplicate) {
+    preemptedStepRate = Math.max(stepRate, duplicate.stepRate);
+  }
+
+  /** Returns whether a duplicate was cancelled in its favor, and it has half the best rate then. */
+  public boolean replacesPreemptedDuplicate() {
+    return matchesStepRate(preemptedStepRate);
+  }
+
+  private boolean matchesStepRate(double otherRate) {
+    return otherRate > 0 && 2 * stepRate >= otherRate;
   }
 
   /** Returns whether it computes on a serving worker, and so will end without an alternative. */
@@ -117,12 +133,26 @@ public final class Execution {
   public void recordProgress(BatchProgress progress, long nowMillis) {
     if (progress.stepCount() != stepCount) {
       stepTimeMillis = nowMillis;
+      updateStepRate(progress.stepCount(), nowMillis);
     }
     cpuNanos = progress.cpuNanos();
     stepCount = progress.stepCount();
     inputRowCount = progress.inputRowCount();
     waits = progress.waits();
     storeWait = progress.storeWait();
+  }
+
+  /** The first report only starts an interval, because an adopted execution has earlier steps. */
+  private void updateStepRate(long count, long nowMillis) {
+    if (sampleStepCount > 0) {
+      long intervalMillis = nowMillis - sampleTimeMillis;
+      if (intervalMillis < MIN_RATE_INTERVAL_MILLIS) {
+        return;
+      }
+      stepRate = (double) (count - sampleStepCount) / (double) intervalMillis;
+    }
+    sampleStepCount = count;
+    sampleTimeMillis = nowMillis;
   }
 
   /** Returns the CPU time that it had used at its worker's last heartbeat. */
