@@ -69,13 +69,13 @@ def get_status():
     return json.loads(run_lineal("cluster", "status", "--format=json", f"--directory={CLUSTER_DIRECTORY}"))
 
 
-def sum_segment_bytes(worker, job_id, stage_id):
+def sum_segment_bytes(worker, name_prefix):
     """The end of a complete segment has its name."""
     byte_count = 0
     for path in pathlib.Path(worker["data_directory"]).rglob("*"):
         with contextlib.suppress(FileNotFoundError, IsADirectoryError):
             content = path.read_bytes()
-            if f"{job_id}-stage-{stage_id}-".encode() in content[-(16 << 10):]:
+            if name_prefix.encode() in content[-(16 << 10):]:
                 byte_count += len(content)
     return byte_count
 
@@ -327,28 +327,40 @@ class FaultTest(SessionTest):
 
         return frame.withColumn("draw", wait_for_release("draw"))
 
-    def write_with_fault(self, frame, name, is_cache_job, inject_fault):
-        """At the barrier `name`, calls inject_fault with the pid of the worker that holds most of the blocked stage's input."""
+    def find_started_job_id(self, is_cache_job):
+        for job in self.request_json("/api/v1/jobs?limit=1") or []:
+            if job["state"] == "RUNNING" and job["completed_task_count"] and (job["metadata"]["name"] == "cache") == is_cache_job:
+                return job["job_id"]
+        return None
+
+    def write_with_fault(self, frame, name, is_cache_job, inject_fault, is_early):
+        """
+        Calls inject_fault with the pid of the worker that holds most of the job's output. An early fault follows the
+        first task. Any other waits for the barrier `name`, and must lose a part of the blocked stage's input.
+        """
         wait_until(lambda: self.count_active_workers() == 2)
+        workers = get_status()["workers"]
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
             result = pool.submit(frame.writeTo(name).create)
             try:
-                wait_until(lambda: (self.directory / f"blocked-{name}").exists() or result.done())
-                job_id = wait_until(lambda: self.request_json("/api/v1/jobs?limit=1"))[0]["job_id"]
-                job = wait_until(lambda: self.request_json("/api/v1/jobs/" + job_id))
-                self.assertEqual((job["state"], job["metadata"]["name"] == "cache"), ("RUNNING", is_cache_job), job)
-                inputs = [stage for stage in job["stages"] if stage["id"] in job["stages"][-1]["input_stage_ids"]]
-                self.assertTrue(all(stage["end_seconds"] is not None for stage in inputs), "the barrier is not in the last stage")
-                input_id = max(inputs, key=lambda stage: stage["task_count"])["id"]
-                byte_count, pid = max((sum_segment_bytes(worker, job_id, input_id), worker["pid"]) for worker in get_status()["workers"])
-                self.assertGreater(byte_count, 0)
+                job_id = wait_until(lambda: self.find_started_job_id(is_cache_job) or result.done() and self.fail(result.exception()))
+                name_prefix = f"{job_id}-stage-"
+                if not is_early:
+                    wait_until(lambda: (self.directory / f"blocked-{name}").exists() or result.done())
+                    job = wait_until(lambda: self.request_json("/api/v1/jobs/" + job_id))
+                    self.assertEqual(job["state"], "RUNNING", job)
+                    inputs = [stage for stage in job["stages"] if stage["id"] in job["stages"][-1]["input_stage_ids"]]
+                    self.assertTrue(all(stage["end_seconds"] is not None for stage in inputs), "the barrier is not in the last stage")
+                    name_prefix += f"{max(inputs, key=lambda stage: stage['task_count'])['id']}-"
+                byte_count, pid = max((sum_segment_bytes(worker, name_prefix), worker["pid"]) for worker in workers)
+                self.assertTrue(is_early or byte_count > 0)
                 inject_fault(pid)
             finally:
                 (self.directory / f"release-{name}").touch()
             result.result()
         report = wait_until(lambda: self.request_json("/api/v1/jobs/" + job_id))
         recovery_count = report["rollback_count"] + sum(stage["recomputed_task_count"] + stage["checkpoint_read_count"] for stage in report["stages"])
-        self.assertGreater(recovery_count, 0, f"the kill during the write of {name} lost no needed output: {report}")
+        self.assertTrue(is_early or recovery_count > 0, f"the kill during the write of {name} lost no needed output: {report}")
 
     def test_the_attribution_job_feeds_two_tables(self):
         self.urls = get_status()["url"].split(",")
@@ -359,19 +371,24 @@ class FaultTest(SessionTest):
         for name, table in zip(names, tables):
             table.createTempView(name)
         self.spark.conf.set("spark.lineal.scan.tasks", 64)
+        self.run_round(tables, is_early=True)
         # Otherwise the surviving worker can have a copy of all that the last stage needs.
         self.spark.conf.set("spark.lineal.shuffle.prefetch", "never")
         self.spark.conf.set("spark.lineal.checkpoint.target", "store")
+        self.run_round(tables, is_early=False)
+
+    def run_round(self, tables, is_early):
+        names = [("early_" if is_early else "late_") + name for name in ["first", "second", "third"]]
         result = attribution.attribute_clicks(*tables, F.expr("rand()"))
-        result = self.add_barrier(add_draw(result), "first").cache()
+        result = self.add_barrier(add_draw(result), names[0]).cache()
 
         def kill_worker_and_leader(worker_pid):
             leader_pid = wait_until(find_leader_pid)
             for pid in [worker_pid, leader_pid]:
                 os.kill(pid, signal.SIGKILL)
 
-        self.write_with_fault(result, "first", True, kill_worker_and_leader)
-        self.write_with_fault(self.add_barrier(result.repartition(64), "second"), "second", False, kill_worker_and_leader)
+        self.write_with_fault(result, names[0], True, kill_worker_and_leader, is_early)
+        self.write_with_fault(self.add_barrier(result.repartition(64), names[1]), names[1], False, kill_worker_and_leader, is_early)
         self.assertEqual(len(self.list_tables()), 1)
 
         def unpersist_rows(worker_pid):
@@ -382,16 +399,16 @@ class FaultTest(SessionTest):
 
         # A checkpoint would replace the recomputation.
         self.spark.conf.set("spark.lineal.checkpoint", "never")
-        self.write_with_fault(self.add_barrier(result.repartition(64), "third"), "third", False, unpersist_rows)
+        self.write_with_fault(self.add_barrier(result.repartition(64), names[2]), names[2], False, unpersist_rows, is_early)
         self.spark.conf.unset("spark.lineal.checkpoint")
         wait_until(lambda: not self.list_tables())
 
-        first = self.spark.table("first")
+        first = self.spark.table(names[0])
         first.createOrReplaceTempView("attributed_clicks")
         self.assertEqual(read_rows(self.spark.sql((EXAMPLES / "attribution_check.sql").read_text())), [(0, 1)])
         self.assertGreater(first.select("draw").distinct().count(), 200000)
         summary = [F.count("*"), F.bit_xor(F.xxhash64(*first.columns))]
-        for name in ["second", "third"]:
+        for name in names[1:]:
             self.assertEqual(self.spark.table(name).select(summary).first(), first.select(summary).first())
 
 
