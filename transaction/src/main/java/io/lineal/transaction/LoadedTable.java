@@ -23,6 +23,11 @@ public interface LoadedTable {
   /** Returns the transaction's commit if this version shows it, after making that durable. */
   @Nullable TableCommit findCommit(String transactionId);
 
+  /** Returns whether the table that got {@code commit} has been dropped or renamed since. */
+  default boolean isRemovedAfter(TableCommit commit) {
+    return false;
+  }
+
   /** Returns whether a restore has removed {@code commit}, which the table once had. */
   boolean hasLostCommit(TableCommit commit);
 

@@ -2,6 +2,7 @@ package io.lineal.transaction;
 
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** How far a decided transaction has come in one of its tables. */
@@ -32,7 +33,7 @@ sealed interface TableProgress {
     while (true) {
       LoadedTable table = loader.apply(target);
       TableCommit markedCommit = table.findCommit(record.getId());
-      if (markedCommit != null) {
+      if (markedCommit != null && !isOtherTable(directory, record, target, table)) {
         return new Published(markedCommit);
       }
       Outcome outcome = directory.findStoredOutcome();
@@ -46,9 +47,29 @@ sealed interface TableProgress {
       // A backup can have the outcome with an older table. Only a table that was loaded after the
       // outcome was written can show that.
       if (outcome.equals(earlierOutcome)) {
-        return table.hasLostCommit(commit) ? new Unpublished(table, true) : new Published(commit);
+        return !table.isRemovedAfter(commit) && table.hasLostCommit(commit)
+            ? new Unpublished(table, true)
+            : new Published(commit);
       }
       earlierOutcome = outcome;
     }
+  }
+
+  /** After the outcome, renames can give a name to another table with the transaction's marker. */
+  private static boolean isOtherTable(
+      TransactionDirectory directory,
+      TransactionRecord record,
+      TableTarget target,
+      LoadedTable table) {
+    if (!record.hasSeveralTables()
+        || target.catalogUrl() == null
+        || (target.base() != null && Objects.equals(target.base().uuid(), table.findUuid()))) {
+      return false;
+    }
+    Outcome outcome = directory.findStoredOutcome();
+    TableCommit commit = outcome == null ? null : outcome.findCommit(target);
+    return commit != null
+        && commit.tableUuid() != null
+        && !commit.tableUuid().equals(table.findUuid());
   }
 }

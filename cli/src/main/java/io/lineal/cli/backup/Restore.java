@@ -1,5 +1,7 @@
 package io.lineal.cli.backup;
 
+import io.lineal.connect.session.RestoredSessions;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
@@ -104,6 +106,9 @@ public final class Restore {
     markUndoneJobs(roots);
     writeTargets(targets);
     if (catalog != null) {
+      if (catalog.url().equals(roots.get(Backup.WAREHOUSE))) {
+        catalog.revertNamespaces(openCatalog(roots));
+      }
       catalog.restoreCatalog(openCatalog(roots));
       writeTargets(
           listLostFiles(
@@ -115,7 +120,9 @@ public final class Restore {
                           .values())));
     }
     if (laterJobs != null) {
-      laterJobs.updateState(Objects.requireNonNull(roots.get(Backup.STATE)));
+      String stateUri = Objects.requireNonNull(roots.get(Backup.STATE));
+      laterJobs.updateState(stateUri);
+      RestoredSessions.markSessions(store, new StateLayout(stateUri));
     }
     if (roots.containsKey(Backup.STATE) && !roots.containsKey(Backup.WAREHOUSE)) {
       new CatalogJobs(store, roots.get(Backup.STATE)).markPendingJobs();

@@ -7,7 +7,9 @@ import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
+import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.JobTable;
@@ -24,7 +26,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a state directory which of its ended jobs lose a change to the restore of their tables or
+ * Tells a state directory which of its jobs lose a change to the restore of their tables or
  * catalog. An alteration, a drop or a rename leaves no snapshot whose absence would show that.
  */
 final class UndoneJobs {
@@ -81,8 +83,20 @@ final class UndoneJobs {
                 }
                 return isUndone;
               });
-      // This backup returns what the restore of an older one has undone.
+      // This backup may return what the restore of an older one has undone.
       RestoredJobs copiedMarks = new RestoredJobs(store, new StateLayout(copyUri));
+      for (DurableJob job : presentJobs.getRunningJobs()) {
+        DurableJob copiedJob = copiedJobs.findRunningJob(job.getId());
+        if (!earlierIds.contains(job.getId()) && hasLostProgress(job, copiedJob)) {
+          marks.addMark(job.getId(), RestoredJobs.Mark.UNDONE);
+        } else if (copiedJob != null) {
+          deleteCatalogSteps(job);
+          if (!copiedMarks.hasMark(job.getId(), RestoredJobs.Mark.UNDONE)
+              && restoresAllChanges(job)) {
+            marks.deleteMark(job.getId(), RestoredJobs.Mark.UNDONE);
+          }
+        }
+      }
       for (String jobId : marks.listJobIds(RestoredJobs.Mark.UNDONE)) {
         JobRecord job = earlierIds.contains(jobId) ? findJob(history, presentJobs, jobId) : null;
         if (job != null
@@ -111,9 +125,48 @@ final class UndoneJobs {
                     job.transactionUris().get(index) + LaterJobs.RECORD_SUFFIX));
   }
 
+  /** Returns whether a pending job loses a commit, or the start of its catalog update. */
+  private boolean hasLostProgress(DurableJob job, @Nullable DurableJob copiedJob) {
+    return listCommittedUris(job).stream()
+            .skip(copiedJob == null ? 0 : copiedJob.getTransactionIndex())
+            .filter(
+                uri -> !copiedUris.contains(new TransactionDirectory(store, uri).getOutcomeUri()))
+            .anyMatch(this::changesRestoredTable)
+        || (job.isUpdatingCatalog()
+            && changesRestoredWarehouse(job.getSubmission().attachment())
+            && (copiedJob == null || !copiedJob.isUpdatingCatalog()));
+  }
+
+  private boolean restoresAllChanges(DurableJob job) {
+    String attachment = job.getSubmission().attachment();
+    return listCommittedUris(job).stream().allMatch(this::changesRestoredTable)
+        && (CatalogJobs.findChangedWarehouse(attachment) == null
+            || changesRestoredWarehouse(attachment));
+  }
+
+  private static List<String> listCommittedUris(DurableJob job) {
+    return List.copyOf(job.getSubmission().listTransactionUris().values())
+        .subList(0, job.getTransactionIndex());
+  }
+
+  /** A backup has no records of steps either, so the job looks for its changes in the catalog. */
+  private void deleteCatalogSteps(DurableJob job) {
+    JobSubmission submission = job.getSubmission();
+    if (job.isUpdatingCatalog() && changesRestoredWarehouse(submission.attachment())) {
+      store.deleteObjects(
+          JobLayout.listCheckpointDirectories(submission.rootUri(), job.getId()).stream()
+              .flatMap(uri -> store.listObjects(uri + JobLayout.CATALOG_PROGRESS).stream())
+              .map(Store.ObjectInfo::uri)
+              .toList());
+    }
+  }
+
+  private boolean changesRestoredWarehouse(String attachment) {
+    return warehouse != null && warehouse.equals(CatalogJobs.findChangedWarehouse(attachment));
+  }
+
   private boolean changesRestoredObject(JobRecord job, IntPredicate includesTransaction) {
-    return (warehouse != null
-            && warehouse.equals(CatalogJobs.findChangedWarehouse(job.attachment())))
+    return changesRestoredWarehouse(job.attachment())
         || IntStream.range(0, job.transactionUris().size())
             .filter(includesTransaction)
             .mapToObj(job.transactionUris()::get)

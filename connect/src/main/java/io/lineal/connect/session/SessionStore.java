@@ -44,7 +44,12 @@ public final class SessionStore {
   private static final Pattern RECORD_NAME = Pattern.compile("\\d{12}\\.json");
 
   private record Version(
-      long epoch, long number, long writeTimeMillis, int byteCount, SessionRecord record) {}
+      long epoch,
+      long number,
+      long writeTimeMillis,
+      int byteCount,
+      SessionRecord record,
+      boolean isRestored) {}
 
   private final Store store;
   private final String directoryUri;
@@ -270,6 +275,12 @@ public final class SessionStore {
           "Session %s was stopped, was idle for over %d hours, or belongs to another cluster; create a new one"
               .formatted(sessionId, IDLE_TIMEOUT.toHours()));
     }
+    if (version.isRestored()) {
+      throw new ConnectException(
+          ConnectException.SESSION_CHANGED,
+          "Session %s was restored from a backup, and may lack its later changes; create a new one"
+              .formatted(sessionId));
+    }
     return version;
   }
 
@@ -291,8 +302,9 @@ public final class SessionStore {
     if (cached != null && cached.epoch() == epoch) {
       return cached;
     }
+    List<Store.ObjectInfo> allObjects = listObjects(key);
     List<Store.ObjectInfo> objects =
-        listObjects(key).stream()
+        allObjects.stream()
             .filter(object -> RECORD_NAME.matcher(Uris.getFileName(object.uri())).matches())
             .toList();
     if (objects.isEmpty()) {
@@ -318,7 +330,8 @@ public final class SessionStore {
             Long.parseLong(Uris.getFileName(uri).replace(StoredJson.SUFFIX, "")),
             objects.getLast().modifiedTimeMillis(),
             json.length,
-            StoredJson.decodeObject(uri, json, SessionRecord.class));
+            StoredJson.decodeObject(uri, json, SessionRecord.class),
+            RestoredSessions.hasMarker(Uris.resolveUri(directoryUri, key), allObjects));
     versions.put(key, version);
     return version;
   }
@@ -338,7 +351,7 @@ public final class SessionStore {
       return false;
     }
     jobs.checkLeadership();
-    versions.put(key, new Version(epoch, number, clock.millis(), json.length, record));
+    versions.put(key, new Version(epoch, number, clock.millis(), json.length, record, false));
     if (number > 0) {
       // The change has applied, so the client must not get an error.
       Threads.runLoggingFailure(() -> store.deleteObjects(List.of(getRecordUri(key, number - 1))));

@@ -96,6 +96,25 @@ class SessionStoreTest {
         .hasMessageContaining("is damaged");
   }
 
+  @Test
+  void restoredSessionRefusesItsClientAndKeepsItsUploads() {
+    SessionStore former = startLeader();
+    Session session = former.openSession(Caller.LOCAL, "user", "id", "");
+    String hash = former.writeArtifact(session, new byte[] {1});
+
+    RestoredSessions.markSessions(store, new StateLayout(Uris.normalizeUri(directory.toString())));
+
+    SessionStore current = startLeader();
+    for (String serverId : new String[] {session.serverId(), ""}) {
+      assertThatThrownBy(() -> current.openSession(Caller.LOCAL, "user", "id", serverId))
+          .hasMessageContaining("was restored");
+    }
+    current.deleteIdleSessions();
+    assertThat(current.hasArtifact(session, hash)).isTrue();
+    assertThat(current.openSession(Caller.LOCAL, "user", "other", "").getRecord().properties())
+        .isEmpty();
+  }
+
   private static SessionRecord appendMark(SessionRecord record) {
     return record.withProperties(
         Map.of("marks", record.properties().getOrDefault("marks", "") + "x"));

@@ -14,9 +14,13 @@ public record RestoredJobs(Store store, StateLayout layout) {
   public enum Mark {
     /** The job is pending in the restored log, but may have ended, and must change nothing more. */
     STALE,
-    /** The job has ended, and a restored table or catalog precedes one of its changes. */
+    /** A restored table or catalog precedes a change that the job has made, or may have made. */
     UNDONE
   }
+
+  /** The error of a pending job with {@link Mark#UNDONE}. */
+  public static final String UNDONE_MESSAGE =
+      "The job's tables or catalog were restored from a backup that precedes some of its changes, so it makes no further ones. Check them, and repeat the job with a new key.";
 
   public void addMark(String jobId, Mark mark) {
     store.putObject(formatUri(jobId, mark), List.of());

@@ -58,6 +58,9 @@ record CatalogTasks(
     CatalogUpdate update = getUpdate(command);
     try {
       Runnable progressListener = progress.startAttempt(jobId);
+      if (!isFirstAttempt) {
+        checkNotUndone(jobId);
+      }
       writeSkewCheck.run();
       Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
       List<LinealException> exportFailures = new ArrayList<>();
@@ -125,6 +128,13 @@ record CatalogTasks(
     }
   }
 
+  /** The stop at the takeover does not end a job that has begun its catalog update. */
+  private void checkNotUndone(String jobId) {
+    if (new RestoredJobs(store, layout).hasMark(jobId, RestoredJobs.Mark.UNDONE)) {
+      throw new LinealException(ErrorCode.COMMIT_CONFLICT, RestoredJobs.UNDONE_MESSAGE);
+    }
+  }
+
   private void checkNotRestored(String jobId, CatalogUpdate update) {
     if (new RestoredJobs(store, layout).hasMark(jobId, RestoredJobs.Mark.STALE)) {
       throw new LinealException(
@@ -151,7 +161,8 @@ record CatalogTasks(
   private String getProgressDirectory(Command.UpdateCatalog command) {
     List<String> directoryUris =
         JobLayout.listCheckpointDirectories(command.job().rootUri(), command.job().jobId());
-    return ObjectPlacement.selectDirectories(store, directoryUris).getFirst() + "/catalog";
+    return ObjectPlacement.selectDirectories(store, directoryUris).getFirst()
+        + JobLayout.CATALOG_PROGRESS;
   }
 
   /**

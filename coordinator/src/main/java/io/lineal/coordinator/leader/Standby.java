@@ -1,6 +1,8 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.planning.JobPlanner;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
@@ -8,7 +10,9 @@ import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.LogPayload;
 import io.lineal.storage.log.ReservedRecord;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +63,7 @@ public final class Standby {
   /** Fences the previous leader. Returns null if the log has grown since {@link #replayLog}. */
   public @Nullable Leader takeOver() {
     List<LogRecord> newPlans = upgrade.planJobs();
+    List<LogRecord> requests = new ArrayList<>(createStopRequestsOfUndoneJobs());
     if (!log.takeOver(context.coordinatorId().getBytes(StandardCharsets.UTF_8))) {
       return null;
     }
@@ -69,17 +74,35 @@ public final class Standby {
       scheduler.replayRecord(record);
     }
     List<JobSubmission> jobs = scheduler.getRunningSubmissions();
-    List<LogRecord> requests =
+    requests.addAll(
         !jobs.isEmpty() && stopRecord.isInherited()
             ? FullStoreRecovery.createStopRequests(jobs)
             : context
                 .rejectedEntries()
-                .createStopRequests(jobs.stream().map(JobSubmission::jobId).toList());
+                .createStopRequests(jobs.stream().map(JobSubmission::jobId).toList()));
     if (!requests.isEmpty()) {
       log.appendEntry(LogCodec.encodeRecords(requests));
       requests.forEach(scheduler::replayRecord);
     }
     return new Leader(context, log, stopRecord, scheduler);
+  }
+
+  private List<LogRecord> createStopRequestsOfUndoneJobs() {
+    if (!scheduler.hasRunningJob()) {
+      return List.of();
+    }
+    Set<String> undoneIds =
+        Set.copyOf(
+            new RestoredJobs(context.store(), context.layout())
+                .listJobIds(RestoredJobs.Mark.UNDONE));
+    return scheduler.getRunningSubmissions().stream()
+        .map(JobSubmission::jobId)
+        .filter(undoneIds::contains)
+        .<LogRecord>map(
+            jobId ->
+                new LogRecord.StopRequested(
+                    jobId, ErrorCode.COMMIT_CONFLICT, RestoredJobs.UNDONE_MESSAGE))
+        .toList();
   }
 
   /** Replays and takes over, also from a leader that still appends. */

@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
  * Job ids must be unique across all clusters that share a table (F29).
  */
 public final class JobLayout {
+  /** Below a checkpoint directory of a job, with an object for each step of its catalog update. */
+  public static final String CATALOG_PROGRESS = "/catalog";
+
   /** Starts the name of each job directory inside a table. */
   public static final String JOB_DIRECTORY_PREFIX = "lineal-";
 

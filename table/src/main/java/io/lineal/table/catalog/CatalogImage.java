@@ -1,7 +1,9 @@
 package io.lineal.table.catalog;
 
+import com.google.common.collect.Maps;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.table.PropertyChange;
 import io.lineal.storage.MemoryStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -73,6 +75,36 @@ public record CatalogImage(String url, List<NamespaceImage> namespaces) {
     }
   }
 
+  /** Gives the namespaces the properties of this image, and drops the empty ones that it lacks. */
+  public void revertNamespaces(RestCatalogClient client) {
+    revertChildren(
+        client, Namespace.empty(), Maps.uniqueIndex(namespaces, NamespaceImage::toNamespace));
+  }
+
+  private static void revertChildren(
+      RestCatalogClient client, Namespace parent, Map<Namespace, NamespaceImage> images) {
+    for (String level : client.listNamespaces(parent)) {
+      Namespace namespace = CatalogNames.appendLevel(parent, level);
+      Map<String, String> properties = client.loadNamespace(namespace);
+      if (properties == null) {
+        continue;
+      }
+      revertChildren(client, namespace, images);
+      NamespaceImage image = images.get(namespace);
+      if (image != null) {
+        client.updateNamespace(
+            namespace,
+            PropertyChange.compareProperties(properties, image.properties()),
+            true,
+            createContext());
+      } else if (client.listNamespaces(namespace).isEmpty()
+          && client.listTables(namespace).isEmpty()
+          && client.listViews(namespace).isEmpty()) {
+        client.dropNamespace(namespace, createContext());
+      }
+    }
+  }
+
   /** Creates the namespaces, tables and views that the catalog lacks. */
   public void restoreCatalog(RestCatalogClient client) {
     for (NamespaceImage image : namespaces) {
@@ -96,7 +128,10 @@ public record CatalogImage(String url, List<NamespaceImage> namespaces) {
                 TableIdentifier identifier = TableIdentifier.of(namespace, name);
                 if (client.loadView(identifier) == null) {
                   client.commitView(
-                      identifier, null, ViewMetadataParser.fromJson(json), createContext());
+                      identifier,
+                      null,
+                      IcebergViews.createRestoredView(ViewMetadataParser.fromJson(json)),
+                      createContext());
                 }
               });
     }

@@ -147,10 +147,9 @@ public final class ChangePreconditions {
     if (base == null) {
       return null;
     }
-    if (current != null && current.uuid().equals(base.uuid())) {
-      return current.currentVersionId() == base.versionId()
-          ? null
-          : "another writer has changed the view";
+    CatalogChange.ViewVersion version = IcebergViews.findVersion(current);
+    if (version != null && version.uuid().equals(base.uuid())) {
+      return version.equals(base) ? null : "another writer has changed the view";
     }
     return isFirstAttempt && drop.mustExist()
         ? "another writer has dropped or renamed the view"

@@ -49,9 +49,7 @@ public final class IcebergViews {
   private IcebergViews() {}
 
   public static CatalogChange.@Nullable ViewVersion findVersion(@Nullable ViewMetadata view) {
-    return view == null
-        ? null
-        : new CatalogChange.ViewVersion(view.uuid(), view.currentVersionId());
+    return view == null ? null : ViewOrigin.getVersion(view);
   }
 
   public static ViewDefinition readDefinition(String name, ViewMetadata view) {
@@ -65,12 +63,9 @@ public final class IcebergViews {
     }
     List<ColumnDescription> columns = IcebergColumns.describeColumns(name, view.schema());
     Map<String, String> properties = new TreeMap<>(view.properties());
-    String jobId = properties.remove(JOB_ID);
+    properties.keySet().removeAll(Set.of(JOB_ID, DEFINITION_TIME, ViewOrigin.PROPERTY));
     String inputColumns = properties.remove(INPUT_COLUMNS);
-    Long storedTime =
-        Longs.tryParse(Objects.requireNonNullElse(properties.remove(DEFINITION_TIME), ""));
-    // Another engine keeps the properties when it replaces the view.
-    boolean isOwnVersion = jobId != null && (version.versionId() == 1 || isOfJob(version, jobId));
+    Long definitionTimeMillis = findDefinitionTime(view);
     List<String> queryNames =
         splitNames(
             Objects.requireNonNullElse(properties.remove(QUERY_COLUMN_NAMES), ""),
@@ -83,17 +78,51 @@ public final class IcebergViews {
         List.of(version.defaultNamespace().levels()),
         properties,
         sqlByDialect,
-        inputColumns == null || !isOwnVersion
+        definitionTimeMillis != null
             ? Map.of()
             : IcebergErrors.translateErrors(
                 name,
                 () ->
                     Serialization.JSON.readValue(
                         inputColumns, new TypeReference<Map<String, List<String>>>() {})),
-        isOwnVersion && inputColumns != null
-            ? null
-            : Objects.requireNonNullElse(
-                isOwnVersion ? storedTime : null, version.timestampMillis()));
+        definitionTimeMillis);
+  }
+
+  /** Returns null if the properties have the input columns of the current version. */
+  private static @Nullable Long findDefinitionTime(ViewMetadata view) {
+    ViewVersion version = view.currentVersion();
+    ViewOrigin origin = version.versionId() == 1 ? ViewOrigin.findOrigin(view) : null;
+    if (origin != null && origin.definitionTimeMillis() != null) {
+      return origin.definitionTimeMillis();
+    }
+    String jobId = view.properties().get(JOB_ID);
+    // Another engine keeps the properties when it replaces the view.
+    if (jobId == null || (version.versionId() != 1 && !isOfJob(version, jobId))) {
+      return version.timestampMillis();
+    }
+    return view.properties().containsKey(INPUT_COLUMNS)
+        ? null
+        : Objects.requireNonNullElse(
+            Longs.tryParse(view.properties().getOrDefault(DEFINITION_TIME, "")),
+            version.timestampMillis());
+  }
+
+  /**
+   * Returns a new view with the current version of {@code original}, and its {@link ViewOrigin}.
+   */
+  static ViewMetadata createRestoredView(ViewMetadata original) {
+    CatalogChange.ViewVersion version = ViewOrigin.getVersion(original);
+    ViewOrigin origin =
+        new ViewOrigin(version.uuid(), version.versionId(), findDefinitionTime(original));
+    // Jobs announce their reads and changes of a view below its location.
+    return ViewMetadata.builder()
+        .setLocation(original.location())
+        .setCurrentVersion(
+            ImmutableViewVersion.builder().from(original.currentVersion()).versionId(1).build(),
+            original.schema())
+        .setProperties(original.properties())
+        .setProperties(Map.of(ViewOrigin.PROPERTY, origin.formatProperty()))
+        .build();
   }
 
   private static Map<String, String> readDialects(ViewMetadata view) {
@@ -168,6 +197,8 @@ public final class IcebergViews {
     // The reference REST server discards the summary of a new view.
     properties.put(JOB_ID, jobId);
     Set<String> removals = new TreeSet<>(base == null ? Set.of() : base.properties().keySet());
+    properties.remove(ViewOrigin.PROPERTY);
+    removals.remove(ViewOrigin.PROPERTY);
     removals.removeAll(properties.keySet());
     // The catalog chooses the location of a new view.
     return (base == null ? ViewMetadata.builder().setLocation("") : ViewMetadata.buildFrom(base))

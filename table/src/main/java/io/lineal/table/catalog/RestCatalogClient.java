@@ -324,7 +324,8 @@ public final class RestCatalogClient implements CatalogClient {
             || (location.matches("s3[an]?://[^/].*") && !VendedCredentials.isUsedBy(prefixUrl));
     return isAccessible
         ? JobLayout.getViewAnnouncementRoot(
-            Uris.resolveUri(Uris.normalizeUri(location), "metadata"), view.uuid())
+            Uris.resolveUri(Uris.normalizeUri(location), "metadata"),
+            ViewOrigin.getVersion(view).uuid())
         : null;
   }
 

@@ -1,5 +1,6 @@
 package io.lineal.table.catalog;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import io.lineal.core.error.ErrorCode;
@@ -105,8 +106,8 @@ record RestViewWriter(RestCatalogClient client, TableIdentifier identifier, Chan
     if (new RequestRecords(context).hasUnansweredRequest()) {
       ViewMetadata view = client.loadView(identifier);
       if (view != null
-          && view.uuid().equals(base.uuid())
-          && view.currentVersionId() != base.versionId()) {
+          && ViewOrigin.getVersion(view).uuid().equals(base.uuid())
+          && !ViewOrigin.getVersion(view).equals(base)) {
         expireEarlierVersions(view, change.definition().properties());
       }
     }
@@ -146,6 +147,7 @@ record RestViewWriter(RestCatalogClient client, TableIdentifier identifier, Chan
         CreateViewRequestParser.toJson(
             ImmutableCreateViewRequest.builder()
                 .name(name.name())
+                .location(Strings.emptyToNull(view.location()))
                 .schema(view.schema())
                 .viewVersion(view.currentVersion())
                 .properties(view.properties())

@@ -19,6 +19,7 @@ import io.lineal.table.iceberg.ExpiryIntents;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.NameReservations;
+import io.lineal.table.iceberg.RenamedTables;
 import io.lineal.table.iceberg.RestCatalog;
 import io.lineal.table.iceberg.RestCreation;
 import io.lineal.transaction.CommitBlockedException;
@@ -103,6 +104,23 @@ final class IcebergVersion implements LoadedTable {
       }
     }
     return null;
+  }
+
+  @Override
+  public boolean isRemovedAfter(TableCommit commit) {
+    String uuid = commit.tableUuid();
+    if (uuid == null || uuid.equals(findUuid())) {
+      return false;
+    }
+    if (catalog instanceof RestCatalog formerName) {
+      // A restore of the catalog also removes a table, but only one that the backup precedes.
+      return !commit.createsTable()
+          || (target.change() != null && target.change().dropsTable())
+          || RenamedTables.findTable(formerName, uuid) != null;
+    }
+    // A drop deletes the commit's record, so one that has left it is that of an earlier table.
+    return DroppedTables.hasRecordedDrop(store, target.location())
+        && (!commit.addsSnapshot() || store.findObject(commit.recordUri()) == null);
   }
 
   @Override

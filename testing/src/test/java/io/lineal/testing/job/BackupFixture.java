@@ -12,12 +12,15 @@ import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.protocol.Secret;
 import io.lineal.protocol.TransportSecurity;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
+import io.lineal.table.catalog.RestCatalogClient;
+import io.lineal.table.iceberg.RestClient;
 import io.lineal.worker.Worker;
 import io.lineal.worker.WorkerConfig;
 import java.io.IOException;
@@ -32,6 +35,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** A cluster in this process, with backups whose requests a test can interleave with its jobs. */
 final class BackupFixture implements AutoCloseable {
@@ -94,6 +99,10 @@ final class BackupFixture implements AutoCloseable {
   }
 
   void startWorker() {
+    startWorker(store);
+  }
+
+  void startWorker(Store workerStore) {
     worker =
         Worker.startWorker(
             WorkerConfig.createLocal(
@@ -102,7 +111,7 @@ final class BackupFixture implements AutoCloseable {
                 2,
                 256 << 20,
                 security),
-            store);
+            workerStore);
   }
 
   void startCluster() throws InterruptedException {
@@ -118,6 +127,19 @@ final class BackupFixture implements AutoCloseable {
     if (coordinator != null) {
       coordinator.close();
       coordinator = null;
+    }
+  }
+
+  /** Removes the tables and views of a namespace, as an operator does before a restore. */
+  static void emptyNamespace(RestCatalogServer catalog, String level) {
+    RestCatalogClient client = new RestCatalogClient(catalog.getUrl(), null);
+    Namespace namespace = Namespace.of(level);
+    for (String name : client.listTables(namespace)) {
+      RestClient.deleteResource(client.openTable(TableIdentifier.of(namespace, name)).getAddress());
+    }
+    for (String name : client.listViews(namespace)) {
+      RestClient.deleteResource(
+          Uris.resolveUri(catalog.getUrl(), "v1/namespaces/" + namespace + "/views/" + name));
     }
   }
 

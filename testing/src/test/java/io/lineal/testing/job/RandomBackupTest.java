@@ -7,8 +7,6 @@ import io.lineal.client.JobStatus;
 import io.lineal.fixtures.MinioServer;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.RestCatalogClient;
-import io.lineal.table.iceberg.RestClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,8 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.iceberg.catalog.Namespace;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,7 +72,9 @@ class RandomBackupTest {
       String warehouse = catalog.getUrl() + "?namespace=" + RestCatalogServer.NAMESPACE;
       fixture = new BackupFixture(directory, Map.of(), getUri("state"), warehouse);
       fixture.roots.put(Backup.INCLUDE_PREFIX + 1, getUri("tables"));
-      checkBackups(getUri("tables/export"), () -> emptyCatalog(catalog));
+      checkBackups(
+          getUri("tables/export"),
+          () -> BackupFixture.emptyNamespace(catalog, RestCatalogServer.NAMESPACE));
     }
   }
 
@@ -218,17 +216,5 @@ class RandomBackupTest {
 
   private String getUri(String name) {
     return Uris.convertToUri(directory.resolve(name));
-  }
-
-  private static void emptyCatalog(RestCatalogServer catalog) {
-    RestCatalogClient client = new RestCatalogClient(catalog.getUrl(), null);
-    Namespace namespace = Namespace.of(RestCatalogServer.NAMESPACE);
-    for (String name : client.listTables(namespace)) {
-      RestClient.deleteResource(client.openTable(TableIdentifier.of(namespace, name)).getAddress());
-    }
-    for (String name : client.listViews(namespace)) {
-      RestClient.deleteResource(
-          Uris.resolveUri(catalog.getUrl(), "v1/namespaces/" + namespace + "/views/" + name));
-    }
   }
 }
