@@ -24,10 +24,12 @@ import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.commit.RecordCopies;
 import io.lineal.table.iceberg.MetadataCatalog;
 import io.lineal.table.iceberg.RestCatalog;
+import io.lineal.table.iceberg.RestClient;
 import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.testsupport.KnownIssue;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.CommitRejectedException;
+import io.lineal.transaction.Outcome;
 import io.lineal.transaction.StepResult;
 import io.lineal.transaction.Transaction;
 import io.lineal.transaction.TransactionOwner.History;
@@ -414,7 +416,7 @@ class RestCommitTest extends TransactionContract {
       boolean reusesName, boolean isEarlierRelease) throws Exception {
     TableTarget target = warehouse.planWrite(CREATE);
     DataFile file = warehouse.stageFile(target, "a", 1);
-    warehouse.commitFiles(target, "a", file);
+    TableCommit commit = warehouse.commitFiles(target, "a", file);
     if (isEarlierRelease) {
       new JobCleaner(warehouse.store)
           .deleteDirectory(
@@ -426,14 +428,7 @@ class RestCommitTest extends TransactionContract {
     if (reusesName) {
       warehouse.commitRow(CREATE, "b", 2);
     } else {
-      assertFailure(
-          ErrorCode.TABLE_NOT_FOUND,
-          "moved",
-          () ->
-              new Transaction(
-                      TestWarehouse.createContext(warehouse.store),
-                      JobLayout.getTransactionDirectory(target, "a", 0))
-                  .resolve());
+      assertThat(resolveTransaction(target).commits()).containsExactly(commit);
     }
 
     List<String> uris =
@@ -443,6 +438,22 @@ class RestCommitTest extends TransactionContract {
             new JobCleaner.Job(
                 "a", List.of(target), List.of(), uris, JobCleaner.LogState.RESUMED, false));
     assertThat(warehouse.store.findObject(file.uri())).isNotNull();
+  }
+
+  @Test
+  void outcomeDoesNotProveACreationThatTheCatalogLacks() {
+    TableTarget target = warehouse.planWrite(CREATE);
+    warehouse.commitFiles(target, "a", warehouse.stageFile(target, "a", 1));
+    RestClient.deleteResource(target.getAddress());
+
+    assertFailure(ErrorCode.TABLE_NOT_FOUND, "moved", () -> resolveTransaction(target));
+  }
+
+  private Outcome resolveTransaction(TableTarget target) {
+    return new Transaction(
+            TestWarehouse.createContext(warehouse.store),
+            JobLayout.getTransactionDirectory(target, "a", 0))
+        .resolve();
   }
 
   @Test

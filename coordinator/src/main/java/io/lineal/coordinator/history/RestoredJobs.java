@@ -20,7 +20,7 @@ public record RestoredJobs(Store store, StateLayout layout) {
 
   /** The error of a pending job with {@link Mark#UNDONE}. */
   public static final String UNDONE_MESSAGE =
-      "The job's tables or catalog were restored from a backup that precedes some of its changes, so it makes no further ones. Check them, and repeat the job with a new key.";
+      "The job's tables or catalog were restored from a backup that precedes some of its changes, so it makes no further ones. Check them, and repeat the job with a new key";
 
   public void addMark(String jobId, Mark mark) {
     store.putObject(formatUri(jobId, mark), List.of());

@@ -101,7 +101,7 @@ public final class Standby {
         .<LogRecord>map(
             jobId ->
                 new LogRecord.StopRequested(
-                    jobId, ErrorCode.COMMIT_CONFLICT, RestoredJobs.UNDONE_MESSAGE))
+                    jobId, ErrorCode.COMMIT_CONFLICT, RestoredJobs.UNDONE_MESSAGE + "."))
         .toList();
   }
 
