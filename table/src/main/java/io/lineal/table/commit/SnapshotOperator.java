@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.iceberg.ExpireSnapshots;
-import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
@@ -249,11 +248,6 @@ public record SnapshotOperator(Store store, String metadataDirectory) {
   }
 
   private TableMetadata runTransaction(TableMetadata table, Consumer<Transaction> change) {
-    Transaction transaction =
-        StagingOperations.createTable(
-                store, table, metadataDirectory, StagingOperations.createRandomId())
-            .newTransaction();
-    change.accept(transaction);
-    return ((HasTableOperations) transaction.table()).operations().current();
+    return StagingOperations.previewTransaction(store, table, metadataDirectory, change);
   }
 }

@@ -6,11 +6,14 @@ import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.table.iceberg.TableLocations;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.Transaction;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 
@@ -41,6 +44,19 @@ public final class StagingOperations implements TableOperations {
       Store store, TableMetadata metadata, String outputDirectory, long snapshotId) {
     return new BaseTable(
         new StagingOperations(store, metadata, outputDirectory, snapshotId), metadata.location());
+  }
+
+  /** Returns {@code table} after an Iceberg transaction, which is never committed. */
+  public static TableMetadata previewTransaction(
+      Store store, TableMetadata table, String outputDirectory, Consumer<Transaction> change) {
+    return TableChanges.applyUpdate(
+        table,
+        base -> {
+          Transaction transaction =
+              createTable(store, base, outputDirectory, createRandomId()).newTransaction();
+          change.accept(transaction);
+          return ((HasTableOperations) transaction.table()).operations().current();
+        });
   }
 
   /** Bases the next snapshot of an update on a later version of its table. */

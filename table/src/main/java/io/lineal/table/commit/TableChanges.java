@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -21,6 +22,7 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class TableChanges {
   public static final int FORMAT_VERSION = 2;
   static final Map<String, String> DEFAULT_PROPERTIES =
       Map.of(TableProperties.PARQUET_COMPRESSION, "zstd");
+
+  /** Iceberg refuses a change that is a minute older than the last entry of a log. */
+  private static final long MAX_LOG_LEAD_MILLIS = 55_000;
 
   private TableChanges() {}
 
@@ -186,6 +191,27 @@ public final class TableChanges {
             .discardChanges()
             .withMetadataLocation(stored.metadataFileLocation())
             .build();
+  }
+
+  /**
+   * Applies an update of Iceberg's API, which takes the time from this process's clock. If the
+   * table's logs are too far ahead of that, it runs on a copy, and its changes are replayed.
+   */
+  public static TableMetadata applyUpdate(
+      TableMetadata table, UnaryOperator<TableMetadata> update) {
+    if (table.lastUpdatedMillis() <= System.currentTimeMillis() + MAX_LOG_LEAD_MILLIS) {
+      return update.apply(table);
+    }
+    ObjectNode json = JsonUtil.parse(TableMetadataParser.toJson(table), ObjectNode.class::cast);
+    for (String log : List.of("snapshot-log", "metadata-log")) {
+      json.path(log).forEach(entry -> ((ObjectNode) entry).put("timestamp-ms", 0));
+    }
+    TableMetadata.Builder builder = startChange(table);
+    update
+        .apply(TableMetadataParser.fromJson(json.toString()))
+        .changes()
+        .forEach(change -> change.applyTo(builder));
+    return builder.build();
   }
 
   /** Iceberg rejects timestamps that go back, so a slow clock reuses the last update's time. */

@@ -1,6 +1,5 @@
 package io.lineal.table.ddl;
 
-import io.lineal.table.commit.TableChanges;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
@@ -24,10 +23,9 @@ final class MemoryOperations implements TableOperations {
     return metadata;
   }
 
-  /** Keeps the location of the metadata file, by which a scan recognizes a moved table. */
   @Override
   public void commit(TableMetadata base, TableMetadata updated) {
-    metadata = TableChanges.keepLocation(updated, base);
+    metadata = updated;
   }
 
   @Override

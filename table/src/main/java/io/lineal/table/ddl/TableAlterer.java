@@ -11,6 +11,7 @@ import io.lineal.core.table.WriteOrder;
 import io.lineal.core.type.DataType;
 import io.lineal.table.commit.DeclaredTypes;
 import io.lineal.table.commit.DefinitionChanges;
+import io.lineal.table.commit.TableChanges;
 import io.lineal.table.commit.WritePlanner;
 import io.lineal.table.iceberg.IcebergColumns;
 import io.lineal.table.iceberg.NameMappings;
@@ -55,6 +56,14 @@ public final class TableAlterer {
   }
 
   public static TableMetadata applyAlteration(
+      String name, TableMetadata metadata, TableAlteration alteration) {
+    // A scan recognizes a moved table by the location of its metadata file.
+    return TableChanges.keepLocation(
+        TableChanges.applyUpdate(metadata, base -> alterMetadata(name, base, alteration)),
+        metadata);
+  }
+
+  private static TableMetadata alterMetadata(
       String name, TableMetadata metadata, TableAlteration alteration) {
     TableAlterer alterer = new TableAlterer(name, metadata);
     try {

@@ -32,10 +32,8 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /** History, verification and snapshot expiry of one Iceberg table. */
@@ -264,16 +262,18 @@ public final class TableMaintenance {
             : System.currentTimeMillis()
                 - table.propertyAsLong(
                     TableProperties.MAX_SNAPSHOT_AGE_MS, DEFAULT_MAX_AGE.toMillis());
-    // The transaction is never committed; it only shows the table after Iceberg's own expiry.
-    Transaction preview =
-        StagingOperations.createTable(store, table, table.location(), 0).newTransaction();
-    preview
-        .expireSnapshots()
-        .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
-        .expireOlderThan(cutoffMillis)
-        .retainLast(minSnapshotCount)
-        .commit();
-    Table retained = preview.table();
+    TableMetadata retained =
+        StagingOperations.previewTransaction(
+            store,
+            table,
+            table.location(),
+            preview ->
+                preview
+                    .expireSnapshots()
+                    .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                    .expireOlderThan(cutoffMillis)
+                    .retainLast(minSnapshotCount)
+                    .commit());
     TableMetadata.Builder builder = TableChanges.startChange(table);
     table.refs().keySet().stream()
         .filter(ref -> !retained.refs().containsKey(ref))
