@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Verify;
 import io.lineal.core.table.ExportFormat;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
@@ -177,6 +178,7 @@ class LateExportTest {
     writeFile("old.csv", "1");
     TableTarget target = commitExport(10);
     AtomicBoolean isChecked = new AtomicBoolean();
+    AtomicBoolean isWritten = new AtomicBoolean();
     Store delayed =
         new TestWarehouse(store, uri)
             .interceptRequests(
@@ -185,12 +187,14 @@ class LateExportTest {
                     isChecked.set(true);
                   } else if (isChecked.get() && readRows().equals(List.of("1"))) {
                     writeFile("new.csv", "9");
+                    isWritten.set(true);
                   }
                 })
             .store;
 
     new ExportPublisher(delayed, target, () -> {}, target.location() + "/purged").publishExport();
 
+    Verify.verify(isWritten.get(), "No request has followed the last listing");
     assertThat(readRows()).contains("9");
   }
 
