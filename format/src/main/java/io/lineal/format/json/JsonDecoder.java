@@ -15,6 +15,7 @@ import io.lineal.core.type.TypeKind;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.text.TextInput;
 import io.lineal.format.text.ValueFormats;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
@@ -211,11 +212,34 @@ final class JsonDecoder {
 
   private static boolean appendBase64(byte[] text, BytesColumnBuilder builder) {
     try {
-      byte[] value = Base64.getDecoder().decode(text);
+      byte[] value = decodeBase64(text);
       builder.appendBytes(value, 0, value.length);
       return true;
     } catch (IllegalArgumentException e) {
       return false;
     }
+  }
+
+  /** As in Spark, white space and padding may follow each group of four characters. */
+  private static byte[] decodeBase64(byte[] text) {
+    ByteArrayOutputStream value = new ByteArrayOutputStream(text.length);
+    int start = 0;
+    while (start < text.length) {
+      if (isSpace(text[start])) {
+        start++;
+        continue;
+      }
+      int end = start;
+      do {
+        end = Math.min(end + 4, text.length);
+      } while (end < text.length && !isSpace(text[end]) && text[end - 1] != '=');
+      value.writeBytes(Base64.getDecoder().decode(Arrays.copyOfRange(text, start, end)));
+      start = end;
+    }
+    return value.toByteArray();
+  }
+
+  private static boolean isSpace(byte character) {
+    return character >= 0 && character <= ' ';
   }
 }

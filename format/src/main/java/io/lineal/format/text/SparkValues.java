@@ -53,8 +53,13 @@ public final class SparkValues {
             cast,
             rewriteText(
                 cast,
-                text -> isTolerant || GROUPED_NUMBER.test(text) ? text.replace(",", "") : text));
+                original -> {
+                  String text = normalizeDigits(original);
+                  return isTolerant || GROUPED_NUMBER.test(text) ? text.replace(",", "") : text;
+                }));
       }
+      case TINYINT, SMALLINT, INT, BIGINT ->
+          chainParsers(cast, rewriteText(cast, SparkValues::normalizeDigits));
       case BOOLEAN ->
           !options.toleratesMalformedRows()
               ? cast
@@ -77,12 +82,24 @@ public final class SparkValues {
 
   /** Returns whether Spark infers a DECIMAL without a scale, unless the text is a BIGINT. */
   public static boolean isWholeDecimal(String text) {
-    return WHOLE_NUMBER.test(text);
+    return WHOLE_NUMBER.test(normalizeDigits(text));
+  }
+
+  /** Spark's integers and decimals, unlike its doubles, may have the digits of any script. */
+  private static String normalizeDigits(String text) {
+    char[] characters = text.toCharArray();
+    for (int i = 0; i < characters.length; i++) {
+      if (Character.isDigit(characters[i])) {
+        characters[i] = Character.forDigit(Character.digit(characters[i], 10), 10);
+      }
+    }
+    return new String(characters);
   }
 
   private static boolean hasInferredShape(
       byte[] bytes, int start, int end, TypeKind kind, ReadOptions options) {
-    boolean isPadded = start == end || bytes[start] <= ' ' || bytes[end - 1] <= ' ';
+    boolean isPadded =
+        start == end || (bytes[start] & 0xFF) <= ' ' || (bytes[end - 1] & 0xFF) <= ' ';
     return switch (kind) {
       case BIGINT -> !isPadded;
       case BOOLEAN -> !isPadded && end - start >= "true".length();

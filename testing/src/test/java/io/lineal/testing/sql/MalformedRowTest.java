@@ -173,6 +173,44 @@ class MalformedRowTest {
         .hasMessageContaining("max_malformed_rows=" + (rowCount - 1));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+      schema=n TINYINT;        -١٢;                    -12
+      schema=n BIGINT;         1２;                    12
+      schema=n DECIMAL(10,2);  ١.٥;                    1.50
+      schema=n INT;            ١.٥;
+      schema=n INT;            𝟏;
+      schema=n DOUBLE;         １２;
+      infer_types=spark;       ١٢٣;                    123
+      infer_types=spark;       ١١١١١١١١١١١١١١١١١١١١١١; 1111111111111111111111
+      """)
+  void integersAndDecimalsHaveDigitsOfAnyScript(String option, String text, String expected)
+      throws IOException {
+    writeFile("a.csv", text + "\n");
+
+    assertThat(readRows("TABLE t", "conventions=spark&header=false&mode=DROPMALFORMED&" + option))
+        .isEqualTo(expected == null ? List.of() : List.of(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "YWJj\\nZGVm, abcdef",
+    "' YWJj\\r\\nZGVm\\r\\n', abcdef",
+    "YQ==\\nYWI=YQ==, aaba",
+    "YW\\nJj,",
+    "YWJjZ,",
+    "-_-_,"
+  })
+  void base64HasWhiteSpaceBetweenItsGroups(String text, String expected) throws IOException {
+    writeFile("a.json", "{\"b\":\"" + text + "\"}");
+
+    assertThat(readRows("SELECT string(b) FROM t", "mode=DROPMALFORMED&schema=b BINARY"))
+        .isEqualTo(expected == null ? List.of() : List.of(expected));
+  }
+
   @Test
   void exceededMaximumCommitsNothing() throws IOException {
     writeFile("a.json", "{\"n\":1}\n{\n");
