@@ -138,6 +138,16 @@ class CacheTest(SessionTest):
         joined = left.join(right, "id", "left").cache()
         self.assertEqual(read_rows(joined.select(right.id)), [(0,), (None,)])
 
+    def test_file_names_leave_the_rows_readable(self):
+        path = self.directory / "orders.json"
+        path.write_text('{"id":1}\n')
+        for derive in [lambda frame: frame, lambda frame: frame.where("id > 0").select("id")]:
+            with_names, without_names = [derive(self.spark.read.json(str(path))).cache() for _ in range(2)]
+            self.assertEqual(read_rows(with_names.withColumn("file", F.input_file_name())), [(1, path.as_uri())])
+            self.assertEqual([read_rows(with_names), read_rows(without_names)], [[(1,)]] * 2)
+            self.assertEqual(read_rows(without_names.withColumn("_file", F.lit(2))), [(1, 2)])
+            self.assertRaisesRegex(errors.PySparkException, "uncached", without_names.select(F.input_file_name()).collect)
+
     def test_concurrent_first_actions_agree(self):
         frame = self.create_draws(2_000_000).cache()
         with concurrent.futures.ThreadPoolExecutor(6) as pool:

@@ -88,6 +88,20 @@ final class CachedRelations {
     Relation stored =
         readTable(entry.location(), entry.layout(), List.of(original.plan()), node, context);
     List<NamedColumn> columns = original.namedColumns();
+    // The hidden file names are stored only if the action that filled the cache could read them.
+    if (columns.size() != stored.namedColumns().size()) {
+      columns = Lists.filter(columns, column -> !FileNameTable.isFileName(column));
+      stored =
+          new Relation(
+              stored.plan(),
+              Lists.filter(
+                  stored.namedColumns(), column -> !column.name().equals(FileNameTable.CALL_TEXT)));
+    }
+    return replaceColumns(new Relation(original.plan(), columns), stored, node);
+  }
+
+  private static Relation replaceColumns(Relation original, Relation stored, SqlNode node) {
+    List<NamedColumn> columns = original.namedColumns();
     List<ColumnReference> storedColumns = stored.getColumns();
     List<String> expected = Lists.map(stored.namedColumns(), CachedRelations::formatColumn);
     List<String> actual = Lists.map(columns, CachedRelations::formatColumn);

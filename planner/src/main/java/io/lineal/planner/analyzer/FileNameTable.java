@@ -22,6 +22,9 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
     implements ExtendedTable {
   static final String FUNCTION_NAME = "input_file_name";
 
+  /** The name of the hidden column. */
+  static final String CALL_TEXT = FUNCTION_NAME + "()";
+
   /** Iceberg's metadata column with the same value. */
   private static final String COLUMN_NAME = "_file";
 
@@ -41,8 +44,7 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
     if (fileNamer == null) {
       return input;
     }
-    ColumnReference column =
-        context.registry().createColumn(FUNCTION_NAME + "()", DataType.STRING, List.of());
+    ColumnReference column = context.registry().createColumn(CALL_TEXT, DataType.STRING, List.of());
     return new Relation(
         new Scan(
             scan.name(),
@@ -50,14 +52,11 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
             Lists.append(scan.fields(), scan.table().getSchema().size()),
             Lists.append(scan.columns(), column)),
         Lists.append(
-            input.namedColumns(),
-            new NamedColumn(null, FUNCTION_NAME + "()", column).restrictToQualified()));
+            input.namedColumns(), new NamedColumn(null, CALL_TEXT, column).restrictToQualified()));
   }
 
   static boolean isFileName(NamedColumn named) {
-    return named.qualifiedOnly()
-        && named.qualifier() == null
-        && named.name().equals(FUNCTION_NAME + "()");
+    return named.qualifiedOnly() && named.qualifier() == null && named.name().equals(CALL_TEXT);
   }
 
   /** Returns null unless {@code names} is {@code _file}, and the scope has the file's name. */
@@ -88,7 +87,7 @@ record FileNameTable(Catalog.Table table, Function<InputFile, String> fileNamer)
             () ->
                 SqlErrors.createUnsupported(
                     call.node(),
-                    "input_file_name() outside a SELECT whose FROM clause is one table of data files"));
+                    "input_file_name() outside a SELECT whose FROM clause is one uncached table of data files"));
   }
 
   @Override
