@@ -316,6 +316,34 @@ class EvaluationTest(SessionTest):
                 frame.collect()
                 self.assertEqual(sorted(map(int, log.read_text().split())), list(range(50)), (names, index))
 
+    def test_a_shared_function_runs_only_for_the_readers_of_its_column(self):
+        log = self.directory / "calls"
+
+        def divide_total(count):
+            with open(log, "a") as file:
+                file.write(f"{count}\n")
+            return 100 // count
+
+        def negate_value(value):
+            return divide_total(-value - 1)
+
+        divide, negate = F.udf(divide_total, "long"), F.udf(negate_value, "long")
+        shares = self.spark.range(4).withColumn("share", divide("id"))
+        valid, invalid = shares.where("id > 0").select("share"), shares.where("id = 0").select("id")
+        both = self.spark.range(4).withColumn("negated", negate("id")).withColumn("share", divide("id"))
+        cases = [
+            (valid.union(invalid), [100, 50, 33, 0], [1, 2, 3]),
+            (invalid.union(valid).union(shares.where("id > 2").select("share")), [0, 100, 50, 33, 33], [1, 2, 3]),
+            (valid.crossJoin(shares.groupBy().count()).selectExpr("share + count"), [104, 54, 37], [1, 2, 3]),
+            (both.where("id = 2").selectExpr("share + negated").union(both.where("id < 3").select("negated")).union(both.select("id")),
+             [16, -100, -50, -34, 0, 1, 2, 3], [-3, -2, -1, 2]),
+        ]
+        for names, (index, (frame, values, arguments)) in itertools.product(["", "divide_total,negate_value"], enumerate(cases)):
+            self.set_property("spark.lineal.python.deterministic", names)
+            log.write_text("")
+            self.assert_rows(frame, [(value,) for value in values])
+            self.assertEqual(sorted(map(int, log.read_text().split())), arguments, (names, index))
+
     def test_a_second_scan_repeats_no_call(self):
         log = self.directory / "calls"
 

@@ -60,6 +60,11 @@ final class ColumnPruner {
     return result;
   }
 
+  /** Prunes {@code plan}, but not the shared plans that it reads. */
+  static LogicalNode prunePlan(LogicalNode plan, Set<ColumnReference> required) {
+    return new ColumnPruner((aggregate, _) -> aggregate).pruneNode(plan, required);
+  }
+
   /** Returns a plan that emits exactly those of its columns that are in {@code required}. */
   private LogicalNode pruneNode(LogicalNode original, Set<ColumnReference> required) {
     LogicalNode node = pruneDefinitions(original, required);

@@ -41,6 +41,10 @@ record ReaderFirstSimplification(
     for (SharedPlan copy :
         Lists.removeDuplicates(
             Lists.append(Lists.map(replacements.values(), SharedRead::source), shared))) {
+      if (!split.isFinal()) {
+        result = simplifySharedPlan(copy, result);
+        continue;
+      }
       Expression filter = SharedFilters.deriveFilter(copy, Lists.map(result, QueryOutput::plan));
       copy.setPlan(
           sharedRule.rewritePlan(

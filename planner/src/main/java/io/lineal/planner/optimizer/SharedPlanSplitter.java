@@ -2,6 +2,7 @@ package io.lineal.planner.optimizer;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -18,6 +19,7 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +39,11 @@ final class SharedPlanSplitter {
   /**
    * @param replacements the reads of the copies, by the reads that they replace
    * @param commonParts the new shared plans that the original and all copies read
+   * @param isFinal false if the original and the copies may need further splits
    */
-  record Split(Map<SharedRead, SharedRead> replacements, List<SharedPlan> commonParts) {
-    static final Split NONE = new Split(Map.of(), List.of());
+  record Split(
+      Map<SharedRead, SharedRead> replacements, List<SharedPlan> commonParts, boolean isFinal) {
+    static final Split NONE = new Split(Map.of(), List.of(), true);
   }
 
   private final ColumnRegistry registry;
@@ -57,39 +62,99 @@ final class SharedPlanSplitter {
     if (Set.copyOf(filters.values()).size() < 2) {
       return Split.NONE;
     }
+    Split split = splitByCalls(shared, filters, outputs);
+    return split.isFinal() ? splitByColumns(shared, filters, outputs) : split;
+  }
+
+  /**
+   * Groups the readers by the user functions' calls that they need. A call that only one group
+   * needs stays in the copied part, and is still evaluated once: pruning removes its other copies.
+   */
+  private Split splitByCalls(
+      SharedPlan shared, Map<SharedRead, Expression> filters, List<QueryOutput> outputs) {
+    if (findMovableCalls(shared.getPlan()).isEmpty()) {
+      return Split.NONE;
+    }
+    Map<Set<ColumnReference>, List<SharedRead>> readsByCalls =
+        groupReads(
+            filters,
+            outputs,
+            columns -> findMovableCalls(ColumnPruner.prunePlan(shared.getPlan(), columns)));
+    List<ColumnReference> neededCalls = Lists.flatMap(readsByCalls.keySet(), List::copyOf);
+    Set<ColumnReference> copiedCalls = findMovableCalls(shared.getPlan());
+    copiedCalls.removeIf(call -> Collections.frequency(neededCalls, call) > 1);
+    List<SharedPlan> commonParts = new ArrayList<>();
+    LogicalNode copiedPart =
+        shareUnrepeatableParts(shared.getPlan(), shared.getName(), copiedCalls, commonParts);
+    return computesRejectedRows(findMovableCalls(copiedPart), readsByCalls, filters)
+        ? new Split(copyPlan(shared, copiedPart, readsByCalls.values()), commonParts, false)
+        : Split.NONE;
+  }
+
+  private Split splitByColumns(
+      SharedPlan shared, Map<SharedRead, Expression> filters, List<QueryOutput> outputs) {
     if (Plans.listNodes(shared.getPlan()).stream().anyMatch(SharedAggregateGuards::needsGuards)) {
       guardAggregate(shared, filters, findUsedColumns(outputs));
       cachedUsedColumns = null;
     }
     List<SharedPlan> commonParts = new ArrayList<>();
     LogicalNode copiedPart =
-        shareUnrepeatableParts(shared.getPlan(), shared.getName(), commonParts);
+        shareUnrepeatableParts(shared.getPlan(), shared.getName(), Set.of(), commonParts);
     Set<ColumnReference> fallibleColumns = findFallibleColumns(copiedPart, commonParts);
     if (fallibleColumns.isEmpty()) {
       return Split.NONE;
     }
+    Map<Set<ColumnReference>, List<SharedRead>> readsByColumns =
+        groupReads(
+            filters,
+            outputs,
+            columns -> Set.copyOf(Lists.filter(columns, fallibleColumns::contains)));
+    return computesRejectedRows(fallibleColumns, readsByColumns, filters)
+        ? new Split(copyPlan(shared, copiedPart, readsByColumns.values()), commonParts, true)
+        : Split.NONE;
+  }
+
+  /** {@code keyFunction} gets the columns of the shared plan that one reader uses. */
+  private Map<Set<ColumnReference>, List<SharedRead>> groupReads(
+      Map<SharedRead, Expression> filters,
+      List<QueryOutput> outputs,
+      UnaryOperator<Set<ColumnReference>> keyFunction) {
     if (cachedUsedColumns == null) {
       cachedUsedColumns = findUsedColumns(outputs);
     }
-    Set<ColumnReference> usedColumns = cachedUsedColumns;
-    Map<Set<ColumnReference>, List<SharedRead>> readsByColumns = new LinkedHashMap<>();
-    Map<ColumnReference, Set<Expression>> filtersByColumn = new HashMap<>();
-    filters.forEach(
-        (read, filter) -> {
-          List<ColumnReference> columns =
-              Lists.filter(listSourceColumns(read, usedColumns), fallibleColumns::contains);
-          readsByColumns.computeIfAbsent(Set.copyOf(columns), _ -> new ArrayList<>()).add(read);
-          columns.forEach(
-              column -> filtersByColumn.computeIfAbsent(column, _ -> new HashSet<>()).add(filter));
-        });
-    if (filtersByColumn.values().stream()
-        .allMatch(own -> own.contains(Expressions.TRUE) || own.containsAll(filters.values()))) {
-      return Split.NONE;
+    Map<Set<ColumnReference>, List<SharedRead>> groups = new LinkedHashMap<>();
+    for (SharedRead read : filters.keySet()) {
+      Set<ColumnReference> columns = Set.copyOf(listSourceColumns(read, cachedUsedColumns));
+      groups.computeIfAbsent(keyFunction.apply(columns), _ -> new ArrayList<>()).add(read);
     }
+    return groups;
+  }
+
+  /** Returns whether the readers of one of {@code columns} may all reject another reader's row. */
+  private static boolean computesRejectedRows(
+      Set<ColumnReference> columns,
+      Map<Set<ColumnReference>, List<SharedRead>> readsByColumns,
+      Map<SharedRead, Expression> filters) {
+    Map<ColumnReference, Set<Expression>> filtersByColumn = new HashMap<>();
+    readsByColumns.forEach(
+        (group, reads) -> {
+          for (ColumnReference column : Lists.filter(group, columns::contains)) {
+            filtersByColumn
+                .computeIfAbsent(column, _ -> new HashSet<>())
+                .addAll(Lists.map(reads, filters::get));
+          }
+        });
+    return !filtersByColumn.values().stream()
+        .allMatch(own -> own.contains(Expressions.TRUE) || own.containsAll(filters.values()));
+  }
+
+  /** Gives {@code copiedPart} to the first group, and returns the others' reads of its copies. */
+  private Map<SharedRead, SharedRead> copyPlan(
+      SharedPlan shared, LogicalNode copiedPart, Collection<List<SharedRead>> groups) {
     cachedUsedColumns = null;
     shared.setPlan(copiedPart);
     Map<SharedRead, SharedRead> replacements = new LinkedHashMap<>();
-    for (List<SharedRead> reads : readsByColumns.values().stream().skip(1).toList()) {
+    for (List<SharedRead> reads : groups.stream().skip(1).toList()) {
       PlanCopy copy = PlanCopy.create(copiedPart, registry);
       SharedPlan source = new SharedPlan(shared.getName(), copy.plan());
       reads.forEach(
@@ -98,7 +163,23 @@ final class SharedPlanSplitter {
                   read,
                   new SharedRead(source, copy.mapColumns(read.sourceColumns()), read.columns())));
     }
-    return new Split(replacements, commonParts);
+    return replacements;
+  }
+
+  /** Returns the projected columns that call a user function, and nothing else that is volatile. */
+  private static Set<ColumnReference> findMovableCalls(LogicalNode plan) {
+    Set<ColumnReference> columns = new HashSet<>();
+    for (LogicalNode node : Plans.listNodes(plan)) {
+      if (node instanceof Project project) {
+        for (Assignment item : project.assignments()) {
+          if (Expressions.isVolatile(item.expression())
+              && !PythonFunction.hasImmovableCall(item.expression())) {
+            columns.add(item.column());
+          }
+        }
+      }
+    }
+    return columns;
   }
 
   private static void guardAggregate(
@@ -118,17 +199,25 @@ final class SharedPlanSplitter {
         read.sourceColumns(), Lists.findIndexes(read.columns(), usedColumns::contains));
   }
 
-  /** Returns {@code plan} with a read of a new one of {@code parts} for each unrepeatable part. */
+  /**
+   * Returns {@code plan} with a read of a new one of {@code parts} for each unrepeatable part,
+   * other than the projections of {@code copiedCalls}.
+   */
   private static LogicalNode shareUnrepeatableParts(
-      LogicalNode plan, String name, List<SharedPlan> parts) {
-    if (Plans.isRepeatable(plan)) {
-      return plan.mapInputs(input -> shareUnrepeatableParts(input, name, parts));
-    }
+      LogicalNode plan, String name, Set<ColumnReference> copiedCalls, List<SharedPlan> parts) {
+    UnaryOperator<LogicalNode> shareInput =
+        input -> shareUnrepeatableParts(input, name, copiedCalls, parts);
     if (!(plan instanceof Project project)) {
-      return createRead(plan, name, parts);
+      return Plans.isRepeatable(plan) ? plan.mapInputs(shareInput) : createRead(plan, name, parts);
     }
     List<Assignment> calls =
-        Lists.filter(project.assignments(), item -> Expressions.isVolatile(item.expression()));
+        Lists.filter(
+            project.assignments(),
+            item ->
+                Expressions.isVolatile(item.expression()) && !copiedCalls.contains(item.column()));
+    if (calls.isEmpty()) {
+      return plan.mapInputs(shareInput);
+    }
     return new Project(
         createRead(Plans.addColumns(project.input(), calls), name, parts),
         Lists.map(
