@@ -52,6 +52,10 @@ record WriteTranslator(RelationTranslator relations) {
               .equalsIgnoreCase(
                   relations.getConfiguration(SqlSettings.PARTITION_OVERWRITE_MODE.name()));
       String mode = takeOverwriteMode(options, isDynamic ? "dynamic_if_partitioned" : "static");
+      // Spark ignores the option for an Iceberg table, and keeps the partitions that get no rows.
+      Refusals.refuseIf(
+          overwrites && isDynamic && mode.equalsIgnoreCase("static"),
+          "The option partitionOverwriteMode=static of insertInto in a dynamic session, unlike writeTo(table).overwrite(lit(True)),");
       return insertRows(table, overwrites, mode, query, options);
     }
     if (namesTable && (overwrites || write.getMode() == WriteOperation.SaveMode.SAVE_MODE_APPEND)) {
