@@ -3,6 +3,7 @@
 import datetime
 import decimal
 import gc
+import json
 import os
 import pathlib
 import subprocess
@@ -138,6 +139,21 @@ class ColumnTest(SessionTest):
         self.assertEqual((frame.columns, read_rows(frame)), (names + [")"], [values + ("${x}",)]))
         self.assertRaises(errors.AnalysisException, frame.selectExpr("1), $9 = limit($1)(0").collect)
         self.assertEqual(read_rows(self.spark.sql("SELECT 1-:n, ':n' -- :n", {"n": -2})), [(3, ":n")])
+
+    def test_a_name_has_no_parameter(self):
+        for name in ["${y}", "a`${$}{y}${"]:
+            column = F.col("`" + name.replace("`", "``") + "`")
+            frame = self.spark.range(1).select(F.col("id").alias(name)).select(column, F.struct(column).alias("s"))
+            frame.createOrReplaceTempView("named")
+            copies = [frame, frame.to(frame.schema), self.spark.table("named"), self.spark.createDataFrame(frame.collect(), frame.schema),
+                      self.spark.read.schema(frame.schema).json(self.write_json_line({name: 0, "s": {name: 0}}))]
+            for copy in copies:
+                self.assertEqual(copy.first().asDict(recursive=True), {name: 0, "s": {name: 0}})
+
+    def write_json_line(self, record):
+        path = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory())) / "row.json"
+        path.write_text(json.dumps(record))
+        return str(path)
 
     def test_keeps_the_types_of_literals(self):
         values = [-0.0, float("inf"), decimal.Decimal("-1.50"), b"\x00", datetime.timedelta(days=-1, microseconds=1),
@@ -352,6 +368,8 @@ class WriterTest(SessionTest):
         self.spark.conf.set("spark.sql.sources.partitionOverwriteMode", "dynamic")
         self.create_rows((1, "a"), (2, "b")).write.partitionBy("part").saveAsTable("t")
         self.create_rows((3, "b")).write.option("overwrite-mode", "static").insertInto("t", overwrite=True)
+        static_writer = self.create_rows((9, "b")).write.option("partitionOverwriteMode", "STATIC")
+        self.assert_refused("partitionOverwriteMode=static", lambda: static_writer.insertInto("t", overwrite=True))
         self.assert_table((1, "a"), (3, "b"))
         self.create_rows((4, "b")).write.format("iceberg").mode("overwrite").save("t")
         self.assert_table((4, "b"))

@@ -190,7 +190,7 @@ record CatalogRequests(Operation operation) {
 
   static String quoteName(List<String> parts) {
     return parts.stream()
-        .map(part -> "`" + part.replace("`", "``") + "`")
+        .map(part -> SqlText.escapeParameters("`" + part.replace("`", "``") + "`"))
         .collect(Collectors.joining("."));
   }
 

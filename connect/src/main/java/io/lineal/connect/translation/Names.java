@@ -1,6 +1,7 @@
 package io.lineal.connect.translation;
 
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -14,6 +15,11 @@ final class Names {
 
   /** Quotes every name, because it may be a keyword. */
   static String quoteName(String name) {
+    return SqlText.escapeParameters(quoteField(name));
+  }
+
+  /** Quotes a name for the text of a type, which has no parameters. */
+  static String quoteField(String name) {
     return "`" + name.replace("`", "``") + "`";
   }
 

@@ -11,6 +11,7 @@ import io.lineal.core.type.Field;
 import io.lineal.core.type.IntervalField;
 import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.parser.SqlText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -174,11 +175,12 @@ final class Types {
   static String formatFields(List<Field> fields) {
     return String.join(
         ", ",
-        Lists.map(fields, field -> Names.quoteName(field.name()) + " " + formatType(field.type())));
+        Lists.map(
+            fields, field -> Names.quoteField(field.name()) + " " + formatType(field.type())));
   }
 
   static String formatCast(String expression, DataType type) {
-    return "CAST(%s AS %s)".formatted(expression, formatType(type));
+    return "CAST(%s AS %s)".formatted(expression, SqlText.escapeParameters(formatType(type)));
   }
 
   /** Returns a field as the steps {@code local} and {@code to_schema} declare it. */

@@ -145,13 +145,19 @@ public final class TypeParser {
   private String readName() {
     boolean isQuoted = skipSymbol('`');
     int start = position;
-    while (position < text.length() && isNameCharacter(text.charAt(position), isQuoted)) {
-      position++;
+    while (position < text.length()) {
+      if (isQuoted && text.startsWith("``", position)) {
+        position += 2;
+      } else if (isNameCharacter(text.charAt(position), isQuoted)) {
+        position++;
+      } else {
+        break;
+      }
     }
     if (position == start) {
       throw createError("a name");
     }
-    String name = text.substring(start, position);
+    String name = text.substring(start, position).replace("``", "`");
     if (isQuoted) {
       requireSymbol('`');
     }

@@ -10,7 +10,15 @@ import java.util.stream.Collectors;
 public final class SqlText {
   private static final Pattern PLAIN_NAME = Pattern.compile("[A-Za-z_]\\w*");
 
+  /** Stands for <code>${</code> in a quoted name, which has no backslash escapes. */
+  static final String ESCAPED_PARAMETER_START = "${$}{";
+
   private SqlText() {}
+
+  /** Keeps {@code quotedName} from having a parameter. */
+  public static String escapeParameters(String quotedName) {
+    return quotedName.replace("${", ESCAPED_PARAMETER_START);
+  }
 
   /** The escape of the brace keeps the result from having a parameter. */
   public static String quoteString(String value) {

@@ -4,11 +4,13 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.SourcePosition;
 import java.io.StringReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Adapts Calcite's tokens to Spark SQL: decodes strings, binds parameters and turns keywords into
@@ -214,7 +216,10 @@ final class TokenSource extends SparkGrammarTokenManager {
 
   private void bindQuotedName(Token token) {
     String text = token.image.substring(1, token.image.length() - 1).replace("``", "`");
-    String name = bindEmbeddedParameters(token, text);
+    String name =
+        Arrays.stream(text.split(Pattern.quote(SqlText.ESCAPED_PARAMETER_START), -1))
+            .map(part -> bindEmbeddedParameters(token, part))
+            .collect(Collectors.joining("${"));
     if (name.isEmpty()) {
       throw ScriptParser.createSyntaxError(token, "the name is empty");
     }

@@ -37,6 +37,9 @@ final class TokenText implements SparkGrammarConstants {
     if (token.kind == STRING_VALUE) {
       return SqlText.quoteString(token.image);
     }
+    if (token.kind == BACK_QUOTED_IDENTIFIER) {
+      return SqlText.escapeParameters(token.image);
+    }
     // In "1-${n}", a negative value would start a comment.
     return token.image.startsWith("-") ? " " + token.image : token.image;
   }
