@@ -58,6 +58,23 @@ class ShellTest(unittest.TestCase):
     def run_script(self, script):
         return subprocess.run([*self.command, "--worker-cores=1"], input=script, capture_output=True, text=True)
 
+    def test_a_view_keeps_the_columns_of_its_star(self):
+        with open(f"{self.directory}/rows.csv", "w") as file:
+            file.write("n\n7\n")
+        result = self.run_script(f"""
+            CREATE TABLE t AS SELECT 1 AS a, 2 AS `b c`;
+            CREATE TEMP VIEW v AS WITH w AS (TABLE t) SELECT *, 'x`y', a + 1 FROM w ORDER BY a -- the end
+            ;
+            CREATE TEMP VIEW `order` (x, y) AS TABLE t;
+            CREATE TEMP VIEW twice (p, q) AS (SELECT *, id FROM range(1));
+            CREATE TEMP VIEW files USING csv OPTIONS (path '{self.directory}/rows.csv', header true);
+            ALTER TABLE t ADD COLUMN d INT; ALTER TABLE t ALTER COLUMN `b c` FIRST;
+            SELECT * FROM v, `order`, twice, files;
+            ALTER TABLE t RENAME COLUMN a TO z;
+            TABLE `order`""")
+        self.assertEqual(result.stdout.splitlines(), ["a,b c,'x`y',a + 1,x,y,p,q,n", "1,2,x`y,2,1,2,0,0,7"], result.stderr)
+        self.assertRegex(result.stderr, "SQL_INVALID: In an earlier USE or temporary view.*'a'")
+
     def test_runs_nothing_in_a_nested_comment(self):
         result = self.run_script("/* outer /* inner; */ SELECT 1 AS a; */ SELECT 2 AS b; /* /* */ SELECT 3 AS c;")
         self.assertEqual(result.stdout.split(), ["b", "2"], result.stderr)

@@ -23,8 +23,15 @@ record Preamble(List<Entry> entries) {
 
   private static final Pattern UNQUOTED_PARAMETER = Pattern.compile("[^'\"]*\\$\\{");
 
-  /** {@code viewName} is that of the view that the statement creates or drops, in lower case. */
-  record Entry(String sql, Statement statement, @Nullable String viewName) {}
+  /**
+   * @param viewName that of the view that the statement creates or drops, in lower case
+   * @param repeatedSql what later jobs run in place of {@code sql}
+   */
+  record Entry(String sql, Statement statement, @Nullable String viewName, String repeatedSql) {
+    Entry(String sql, Statement statement, @Nullable String viewName) {
+      this(sql, statement, viewName, sql);
+    }
+  }
 
   /** Returns null if {@code statement} is a job. {@code initialZone} applies before any SET. */
   @Nullable Preamble tryAppend(String sql, Statement statement, ZoneId initialZone) {
@@ -72,6 +79,13 @@ record Preamble(List<Entry> entries) {
     return new Preamble(entries.subList(0, entries.size() - 1));
   }
 
+  Preamble rewriteLast(String repeatedSql) {
+    List<Entry> result = new ArrayList<>(entries);
+    Entry last = result.removeLast();
+    result.add(new Entry(last.sql(), last.statement(), last.viewName(), repeatedSql));
+    return new Preamble(result);
+  }
+
   Set<String> listViews() {
     Set<String> names = new TreeSet<>();
     for (Entry entry : entries) {
@@ -109,7 +123,7 @@ record Preamble(List<Entry> entries) {
       if (isUse
           ? needsNamespace
           : entry.viewName() == null || neededNames.contains(entry.viewName())) {
-        script.insert(0, terminateStatement(entry.sql()));
+        script.insert(0, terminateStatement(entry.repeatedSql()));
         needsNamespace = !isUse && (needsNamespace || entry.viewName() != null);
       }
     }

@@ -42,6 +42,7 @@ public final class ShellSession {
   private final JobService service;
   private final JobRequest template;
   private final ResultFormat format;
+  private final ViewDefinitions viewDefinitions = new ViewDefinitions();
   private Preamble preamble = Preamble.EMPTY;
   private volatile boolean isInterrupted;
 
@@ -75,17 +76,18 @@ public final class ShellSession {
   /** Returns one column of a query's result, or nothing if the query fails. */
   List<String> readNames(String sql, int columnIndex) {
     isInterrupted = false;
-    List<String> names = new ArrayList<>();
     try {
       JobStatus status = runJob(sql, _ -> {});
-      if (status.state() == JobState.SUCCEEDED) {
-        service.readResult(
-            status.jobId(), 0, row -> names.add(String.valueOf(row.get(columnIndex))));
-      }
-      return names;
+      return status.state() == JobState.SUCCEEDED ? readColumn(status, columnIndex) : List.of();
     } catch (LinealException _) {
       return List.of();
     }
+  }
+
+  private List<String> readColumn(JobStatus status, int columnIndex) {
+    List<String> values = new ArrayList<>();
+    service.readResult(status.jobId(), 0, row -> values.add(String.valueOf(row.get(columnIndex))));
+    return values;
   }
 
   List<String> listLocalNames() {
@@ -119,6 +121,18 @@ public final class ShellSession {
           || statements.getFirst() instanceof Statement.Use) {
         var _ =
             explainStatement(extended.removeLast(), Preamble.terminateStatement(sql) + "SELECT 1");
+      }
+      if (statements.getFirst() instanceof Statement.CreateView view
+          && ViewDefinitions.mayChangeColumns(view)) {
+        JobStatus description =
+            runJob("DESCRIBE QUERY SELECT * FROM (%s)".formatted(view.text()), listener);
+        if (description.state() != JobState.SUCCEEDED) {
+          return new EndedJob(description, () -> {});
+        }
+        List<String> names = readColumn(description, 0);
+        if (ViewDefinitions.areSelectable(names)) {
+          extended = extended.rewriteLast(viewDefinitions.formatDefinition(view, names));
+        }
       }
       preamble = extended;
       return null;
@@ -184,7 +198,7 @@ public final class ShellSession {
         template.tables(),
         template.warehouse(),
         template.settings(),
-        template.parameters(),
+        viewDefinitions.addParameters(template.parameters(), sql),
         template.jars(),
         null);
   }
