@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.lineal.cli.option.TextFiles;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.LinealClient;
 import io.lineal.core.error.ErrorCode;
@@ -71,6 +70,7 @@ public record LocalCluster(Path directory) {
             List.of("-Xmx64m", "-XX:ParallelGCThreads=1"), arguments, logFile);
     // In a session of its own, the cluster survives the terminal that started it.
     command.command().addFirst("setsid");
+    StartLog coordinatorLog = StartLog.skipExistingText(getLogFile("coordinator-0"));
     Process supervisor = command.start();
     try {
       Polling.waitUntil(
@@ -81,11 +81,10 @@ public record LocalCluster(Path directory) {
           "the cluster in " + directory + " to start",
           () -> {
             if (!supervisor.isAlive()) {
-              throw new LinealException(
-                  ErrorCode.INTERNAL, "The cluster cannot start:\n" + TextFiles.readText(logFile));
+              throw new StartLog(logFile, 0).createExitError("cluster");
             }
             ClusterState state = findState();
-            return state != null && isReady(state, tls);
+            return state != null && isReady(state, tls, coordinatorLog);
           });
     } catch (LinealException e) {
       supervisor.destroy();
@@ -173,13 +172,11 @@ public record LocalCluster(Path directory) {
     }
   }
 
-  private boolean isReady(ClusterState state, @Nullable SSLContext tls) {
+  private boolean isReady(ClusterState state, @Nullable SSLContext tls, StartLog coordinatorLog) {
     if (listAlive(state.coordinators()).findAny().isEmpty()) {
-      throw new LinealException(
-          ErrorCode.INTERNAL,
-          "The coordinator cannot start:\n"
-              + TextFiles.readText(directory.resolve("logs/coordinator-0.log")));
+      throw coordinatorLog.createExitError("coordinator");
     }
+    coordinatorLog.checkStateSupported();
     return fetchClusterStatus(state, tls, Duration.ZERO)
         .filter(status -> status.workers().size() >= state.workers().size())
         .isPresent();

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the log as a standby, takes over when the leader fails, and steps down when fenced. */
 public final class ElectedLeadership implements Leadership {
+  /** Precedes the cause in the log. {@code cluster start} stops waiting when it appears. */
+  public static final String UNSUPPORTED_STATE_PREFIX = "The state directory is unusable: ";
+
   private static final System.Logger LOG = System.getLogger(ElectedLeadership.class.getName());
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofMillis(25);
@@ -145,7 +148,12 @@ public final class ElectedLeadership implements Leadership {
           if (electionExecutor.isShutdown()) {
             return;
           }
-          Threads.logFailure(e);
+          if (e instanceof LinealException failure
+              && failure.getCode() == ErrorCode.STORE_UNSUPPORTED) {
+            LOG.log(Level.WARNING, UNSUPPORTED_STATE_PREFIX + failure.getMessage());
+          } else {
+            Threads.logFailure(e);
+          }
           Thread.sleep(FAILURE_DELAY);
         }
       }
