@@ -9,3 +9,4 @@
 - **Rejected,** by reasoning. The `try_` variants: `DIV` and most functions have none.
 - **Open.** An item that reads a nested column, must not be evaluated twice, or is too large to copy. `itemOfANestedColumnSkipsRowsThatQualifyRejects` is expected to fail.
 - **Tests.** `SharedViewTest.failingItemSkipsRowsThatQualifyRejects` and `fallibleItemBreaksTheTiesOfQualifyLikeAnyOther`.
+- **A regression,** found by a [recheck](../../rechecks/0.4.1-state.md). A postponed item moved behind the other columns, so a later `ORDER BY ... LIMIT` or window broke its ties differently from 0.4.0. It now keeps its position. Test: `fallibleItemKeepsItsPositionInTheTiesAfterQualify`.

@@ -9,8 +9,11 @@ import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Postpones the errors of select items until QUALIFY has rejected its rows. The items still precede
@@ -21,7 +24,7 @@ final class PostponedCasts {
   private final ColumnRegistry registry;
   private final List<ColumnReference> neededColumns;
   private final List<Assignment> keptInputs = new ArrayList<>();
-  private final List<Assignment> results = new ArrayList<>();
+  private final Map<ColumnReference, Assignment> resultsByTolerantColumn = new HashMap<>();
 
   /** {@code neededColumns} are those that QUALIFY or a window reads, whose errors cannot wait. */
   PostponedCasts(ColumnRegistry registry, List<ColumnReference> neededColumns) {
@@ -35,9 +38,15 @@ final class PostponedCasts {
     return Lists.concat(rewritten, keptInputs);
   }
 
-  /** Returns the assignments that define the rewritten items after QUALIFY. */
-  List<Assignment> getResults() {
-    return results;
+  /** Defines the rewritten items after QUALIFY. Their positions decide the ties of later sorts. */
+  LogicalNode addResults(LogicalNode input) {
+    return resultsByTolerantColumn.isEmpty()
+        ? input
+        : new LogicalNode.Project(
+            input,
+            Lists.map(
+                Assignment.createIdentities(input.getColumns()),
+                identity -> resultsByTolerantColumn.getOrDefault(identity.column(), identity)));
   }
 
   private Assignment rewriteItem(Assignment item) {
@@ -74,7 +83,8 @@ final class PostponedCasts {
         Lists.map(
             Lists.findIndexes(inputs, _ -> true),
             index -> Expressions.createFieldAccess(kept, index));
-    results.add(
+    resultsByTolerantColumn.put(
+        tolerantColumn,
         new Assignment(
             item.column(),
             Expressions.createCall(

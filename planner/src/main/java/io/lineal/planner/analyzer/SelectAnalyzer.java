@@ -132,7 +132,7 @@ final class SelectAnalyzer {
       selectList.addProjection(aggregated, casts::rewriteItems);
       order.prepareWindows();
       builder.addFilter(qualify, select.getQualify());
-      builder.setPlan(Plans.addColumns(builder.getPlan(), casts.getResults()));
+      builder.setPlan(casts.addResults(builder.getPlan()));
     }
     if (select.isDistinct()) {
       Grouping.refuseMapKeys(selectList.getExpressions(), select);

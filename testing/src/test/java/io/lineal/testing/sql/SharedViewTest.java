@@ -197,6 +197,16 @@ class SharedViewTest {
         .isEqualTo(runQuery(view.replace('+', '|'), "SELECT * FROM v"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"k + 0", "int(string(k))"})
+  void fallibleItemKeepsItsPositionInTheTiesAfterQualify(String item) {
+    String view =
+        "SELECT %s a, d | 0 b FROM VALUES (1, 9, 0), (2, 8, 0) t(k, d, z) QUALIFY rank() OVER (ORDER BY z) = 1 ORDER BY z LIMIT 1"
+            .formatted(item);
+
+    assertThat(runQuery(view, "SELECT a * 10 + b FROM v")).containsExactly("19");
+  }
+
   @Test
   void aCastValueBreaksTheTiesOfQualify() {
     String view =
