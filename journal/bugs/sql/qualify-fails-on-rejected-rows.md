@@ -1,12 +1,19 @@
-# A select item failed in a row that `QUALIFY` rejects
+# A select item fails in a row that `QUALIFY` rejects
 
-[Confirmed](../estimates/remainders-of-the-recheck.md) by a model tester.
+[Reported](../estimates/remainders-of-the-recheck.md) by a model tester. It was fixed, and a [recheck](../../rechecks/0.4.1-state.md) undid the fix.
 
-- **Symptom.** `SELECT 6 DIV d ... QUALIFY row_number() OVER (...) = 1` failed on a rejected row whose `d` was 0.
-- **Cause.** The items precede the window, whose ties they break, and `PostponedCasts` knew only when a cast fails.
-- **Fix.** A prefilter is true where its predicate fails, so one around a predicate that is never true finds the failing rows of any item. Those get NULL, and the item is evaluated again if `QUALIFY` keeps them. Rows without an error have their values, and so their ties, as before.
-- **Cost.** An item that can fail is evaluated more than once, and adds a column that is NULL in valid rows. A query of 4 million rows with two such items took 7.7 instead of 6.9 CPU seconds, including start-up. That is one run each of a prototype, on a loaded machine. An as-of join kept its plan. Each failing row costs an exception.
-- **Rejected,** by reasoning. The `try_` variants: `DIV` and most functions have none.
-- **Open.** An item that reads a nested column, must not be evaluated twice, or is too large to copy. `itemOfANestedColumnSkipsRowsThatQualifyRejects` is expected to fail.
-- **Tests.** `SharedViewTest.failingItemSkipsRowsThatQualifyRejects` and `fallibleItemBreaksTheTiesOfQualifyLikeAnyOther`.
-- **A regression,** found by a [recheck](../../rechecks/0.4.1-state.md). A postponed item moved behind the other columns, so a later `ORDER BY ... LIMIT` or window broke its ties differently from 0.4.0. It now keeps its position. Test: `fallibleItemKeepsItsPositionInTheTiesAfterQualify`.
+- **Symptom.** `SELECT 6 DIV d ... QUALIFY row_number() OVER (...) = 1` fails on a rejected row whose `d` is 0.
+- **Cause.** The items precede the window, whose ties they break, and `PostponedCasts` knows only when a cast fails.
+- **The attempt.** A prefilter around a predicate that is never true found the failing rows of any item. Those got NULL, and a struct column kept their inputs for another evaluation after `QUALIFY`.
+  The `try_` variants were rejected by reasoning, because `DIV` and most functions have none.
+- **Its cost.** The author measured 7.7 instead of 6.9 CPU seconds for two items, including start-up. The recheck kept one of four rows per key, of 2 million, on a loaded machine. These are a worker's CPU seconds in the last two of three runs:
+
+| Items | Before | With the attempt |
+| --- | --- | --- |
+| One addition | 0.72, 0.74 | 0.75, 0.60 |
+| One `to_timestamp` | 0.66, 0.66 | 0.78, 0.82 |
+| Ten of the form `v * 3 + id` | 0.71, 0.68 | 2.90, 2.67 |
+
+- **Why it was undone.** A query without any error took up to four times as long, and the premise that Spark succeeds was wrong. Spark 4.3.0 failed on all 8 handwritten queries, 3 of which were the fix's own tests.
+  Of 33 generated queries that only the fix let succeed, it failed on 18, refused 14 and answered one, which has an outer filter. That one fails here, as it did before.
+- **Test.** `SparkQueryTest.dividesInTheRowsThatQualifyRejectsAsSparkDoes` replaces the expected failure.

@@ -17,6 +17,6 @@ Script: `sql-9-second-reader-makes-view-fail`. Found by a model that compared SQ
   Each filter then runs on the view's input rows: 1,500 readers of an aggregation of 3 million rows took 13.0 s instead of 5.6 s (one run each, on a loaded machine).
 - **`QUALIFY`.** A filter on a selected partition key did not pass the window, which reads the input column and not its copy. It now does.
 - **Refuted.** Below a random filter, Spark also evaluates a cast for the rows of all readers: `SparkQueryTest.castsAllRowsOfASharedRandomViewAsSparkDoes`.
-- **The select list** is evaluated before a window that only `QUALIFY` has, and so for rows that it rejects; Spark succeeds. Evaluating it later was not built:
+- **The select list** is evaluated before a window that only `QUALIFY` has, and so for rows that it rejects. Evaluating it later was not built:
   the columns that reach a window break its ties, so existing scripts would silently keep other rows. Instead `PostponedCasts` evaluates a cast as `try_cast`, keeps the inputs of an invalid row
-  in one more column, and raises the error after `QUALIFY`. [Other errors were postponed later](qualify-fails-on-rejected-rows.md). Test: `castSkipsRowsThatQualifyRejects`.
+  in one more column, and raises the error after `QUALIFY`. [Other errors are not postponed](qualify-fails-on-rejected-rows.md), as in Spark. Test: `castSkipsRowsThatQualifyRejects`.

@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Postpones the errors of select items until QUALIFY has rejected its rows. The items still precede
- * its window, whose ties they break. So a failing item first gives NULL, and a further column keeps
- * the item's inputs in such a row, from which the item is evaluated again.
+ * Postpones the cast errors of select items until QUALIFY has rejected its rows. The items still
+ * precede its window, whose ties they break. So an invalid cast first gives NULL, and a further
+ * column keeps the item's inputs in such a row, from which the item is evaluated again.
  */
 final class PostponedCasts {
   private final ColumnRegistry registry;
@@ -61,16 +61,7 @@ final class PostponedCasts {
     List<Expression> failures = new ArrayList<>();
     Expression tolerant = replaceCasts(value, failures);
     // The conditions are evaluated for all rows, also where a CASE guards the operand of a cast.
-    if (failures.stream().anyMatch(Fallibility::canFail)) {
-      failures.clear();
-      tolerant = value;
-    }
-    if (Fallibility.canFail(tolerant) && !Expressions.isLarge(value)) {
-      Expression failure = createFailureTest(tolerant);
-      failures.add(failure);
-      tolerant = Expressions.createIf(Expressions.createPredicate("not", failure), tolerant);
-    }
-    if (failures.isEmpty()) {
+    if (failures.isEmpty() || failures.stream().anyMatch(Fallibility::canFail)) {
       return item;
     }
     Expression invalidInputs =
@@ -94,15 +85,6 @@ final class PostponedCasts {
                 tolerantColumn,
                 Expressions.substituteColumns(value, Lists.zipToMap(inputs, fields)))));
     return new Assignment(tolerantColumn, tolerant);
-  }
-
-  /** The comparison is never true, so the prefilter is true only where {@code value} fails. */
-  private static Expression createFailureTest(Expression value) {
-    return Fallibility.createPrefilter(
-        Expressions.createPredicate(
-            "=",
-            Expressions.createPredicate("is_null", value),
-            Expressions.createPredicate("is_not_null", value)));
   }
 
   /** Adds to {@code failures} the condition under which each replaced cast fails. */

@@ -3,9 +3,7 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers of one view get together the rows that each gets alone. */
 class SharedViewTest {
@@ -140,69 +137,10 @@ class SharedViewTest {
     assertThat(runQuery(view, "SELECT n FROM v")).containsExactly(expected);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-      6 DIV d                         | 2
-      cast(k * 2000000000L AS INT)    | 2000000000
-      int(string(k)) + 6 DIV d        | 3
-      element_at(array(7, 8, 9), d)   | 9
-      """)
-  void failingItemSkipsRowsThatQualifyRejects(String item, String expected) {
-    String view =
-        "SELECT %s n FROM VALUES (1, 3), (2, 0) t(k, d) QUALIFY row_number() OVER (ORDER BY k) = 1"
-            .formatted(item);
-
-    assertThat(runQuery(view, "SELECT n FROM v")).containsExactly(expected);
-    assertThatThrownBy(() -> runQuery(view.replace("= 1", "= 2"), "SELECT n FROM v"))
-        .isInstanceOfSatisfying(
-            LinealException.class,
-            e -> assertThat(e.getCode().getCategory()).isEqualTo(ErrorCode.Category.DATA));
-  }
-
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A select item that reads a nested column, is volatile, calls a user function or has over 100 terms fails in a row that `QUALIFY` rejects",
-      effect = "The query fails. Compute the item in an outer query")
-  @ExpectedToFail(
-      value = "The select list precedes the window, and such an item is not evaluated twice",
-      withExceptions = LinealException.class)
-  void itemOfANestedColumnSkipsRowsThatQualifyRejects() {
+  void castKeepsItsPositionInTheTiesAfterQualify() {
     String view =
-        "SELECT 6 DIV d[0] n FROM VALUES (1, array(3)), (2, array(0)) t(k, d) QUALIFY row_number() OVER (ORDER BY k) = 1";
-
-    assertThat(runQuery(view, "SELECT n FROM v")).containsExactly("2");
-  }
-
-  /** {@code k + 0} can overflow, and {@code k | 0} cannot. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "k + 0 a, d | 0 b",
-        "d | 0 a, k + 0 b",
-        "k + 0 a, d",
-        "d, k + 0 a",
-        "d + 0 a, k + 0 b"
-      })
-  void fallibleItemBreaksTheTiesOfQualifyLikeAnyOther(String items) {
-    String view =
-        "SELECT %s FROM VALUES (1, 9, 0), (2, 8, 0) t(k, d, z) QUALIFY row_number() OVER (ORDER BY z) = 1"
-            .formatted(items);
-
-    assertThat(runQuery(view, "SELECT * FROM v"))
-        .isEqualTo(runQuery(view.replace('+', '|'), "SELECT * FROM v"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"k + 0", "int(string(k))"})
-  void fallibleItemKeepsItsPositionInTheTiesAfterQualify(String item) {
-    String view =
-        "SELECT %s a, d | 0 b FROM VALUES (1, 9, 0), (2, 8, 0) t(k, d, z) QUALIFY rank() OVER (ORDER BY z) = 1 ORDER BY z LIMIT 1"
-            .formatted(item);
+        "SELECT int(string(k)) a, d | 0 b FROM VALUES (1, 9, 0), (2, 8, 0) t(k, d, z) QUALIFY rank() OVER (ORDER BY z) = 1 ORDER BY z LIMIT 1";
 
     assertThat(runQuery(view, "SELECT a * 10 + b FROM v")).containsExactly("19");
   }

@@ -167,6 +167,17 @@ class SparkQueryTest {
   }
 
   @Test
+  void dividesInTheRowsThatQualifyRejectsAsSparkDoes() {
+    SparkComparison comparison =
+        differential.compareQuery(
+            "SELECT 6 DIV (1 - id) FROM range(2) QUALIFY row_number() OVER (ORDER BY id) = 1",
+            TIME_ZONE);
+
+    assertThat(comparison.lineal().text()).startsWith("FAILED").contains("division by zero");
+    assertThat(comparison.spark().text()).startsWith("FAILED [DIVIDE_BY_ZERO]");
+  }
+
+  @Test
   void pivotsAsSparkDoes() throws IOException {
     compareQueries("pivots", PivotQueries::createQuery, (_, _) -> false, 26);
   }
