@@ -155,6 +155,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [performance-0.2.0](performance-0.2.0.md) | The figures of release 0.2.0 |
 | [performance-0.3.0](performance-0.3.0.md) | The figures before release 0.4.0 |
 | [performance-0.4.0](performance-0.4.0.md) | The runs behind the figures of release 0.4.0 |
+| [performance-0.4.1](performance-0.4.1.md) | The runs on one machine for release 0.4.1 |
 | [spark-compatibility](spark-compatibility.md) | Whole queries compared with Spark |
 | [spark-differential](spark-differential.md) | Every function compared with a running Spark |
 | [implicit-casts](implicit-casts.md) | Which casts a call may add |

@@ -11,6 +11,8 @@
 - Concurrent Maven builds corrupted a jar in their shared repository, so the second series has no TPC-H and no baseline.
 - The five pipelines reached their time limit twice without a result.
 
+Against 0.3.0, with seed 4401, a running cluster took 6.0 s (6.0 to 6.1) against 8.0 (7.8 to 8.5), and new workers 9.0 (8.9 to 9.2) against 10.3 (10.3 to 13.9). The random stage wrote 0.14 GB against 0.95, which meets the target of a fifth.
+
 ## Runs
 
 Wall s / CPU s, by round. A third series ran the main job alone at `a83eef7b`, and its CPUs waited 3 s for the host within 274 s:
