@@ -26,11 +26,13 @@ import io.lineal.storage.Store;
 import io.lineal.table.Warehouse;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogUpdater;
+import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.maintenance.DecidedExports;
 import io.lineal.table.maintenance.DeletedFiles;
 import io.lineal.table.maintenance.ExportPublisher;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.transaction.CommitBlockedException;
+import io.lineal.transaction.LoadedTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,11 +60,11 @@ record CatalogTasks(
     CatalogUpdate update = getUpdate(command);
     try {
       Runnable progressListener = progress.startAttempt(jobId);
+      Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
       if (!isFirstAttempt) {
-        checkNotUndone(jobId);
+        checkNotUndone(jobStore, command);
       }
       writeSkewCheck.run();
-      Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
       List<LinealException> exportFailures = new ArrayList<>();
       Map<String, DeletedFiles> deletions =
           update.exportUris().isEmpty() && update.expiredTableNames().isEmpty()
@@ -129,9 +131,28 @@ record CatalogTasks(
   }
 
   /** The stop at the takeover does not end a job that has begun its catalog update. */
-  private void checkNotUndone(String jobId) {
-    if (new RestoredJobs(store, layout).hasMark(jobId, RestoredJobs.Mark.UNDONE)) {
+  private void checkNotUndone(Store jobStore, Command.UpdateCatalog command) {
+    if (new RestoredJobs(store, layout).hasMark(command.job().jobId(), RestoredJobs.Mark.UNDONE)
+        || command.job().listTargets().stream()
+            .anyMatch(target -> hasLostCommit(jobStore, command, target))) {
       throw new LinealException(ErrorCode.COMMIT_CONFLICT, RestoredJobs.UNDONE_MESSAGE);
+    }
+  }
+
+  /** Other tools than {@code lineal restore} leave no mark. */
+  private static boolean hasLostCommit(
+      Store jobStore, Command.UpdateCatalog command, TableTarget target) {
+    try {
+      LoadedTable table = new IcebergCatalog(jobStore).loadTable(target);
+      return table.exists()
+          && command.commits().stream()
+              .filter(commit -> commit.isTo(target))
+              .filter(commit -> Objects.equals(commit.tableUuid(), table.findUuid()))
+              .anyMatch(table::hasLostCommit);
+    } catch (LinealException e) {
+      // A catalog may deny access to a name that the job has already dropped or renamed.
+      JobLogger.logFailure(command.job().jobId(), "check of table " + target.name(), e);
+      return false;
     }
   }
 

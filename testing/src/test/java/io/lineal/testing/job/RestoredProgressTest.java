@@ -55,6 +55,23 @@ class RestoredProgressTest {
   }
 
   @Test
+  void jobFindsItsLostCommitAfterABackupWithoutTheState() throws Exception {
+    startCluster(true);
+    String stateUri = fixture.roots.remove(Backup.STATE);
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.roots.put(Backup.STATE, stateUri);
+    JobStatus job =
+        interruptJob(
+            "INSERT INTO t SELECT 2; CREATE OR REPLACE VIEW live AS SELECT 1 AS a", "/views/live");
+
+    restoreWarehouse(backupUri);
+    fixture.startCluster();
+
+    assertThat(waitForJob(job).errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
+    assertThat(fixture.queryRows(COLORS_SQL)).isEqualTo("[[blue, green]]");
+  }
+
+  @Test
   void jobRepeatsTheStepsThatFollowABackupDuringItsCatalogUpdate() throws Exception {
     startCluster(true);
     JobStatus job = interruptJob(SWAP_SQL, "/views/candidate");
