@@ -7,4 +7,11 @@
 - **Rejected, untried.** The position in a task [depends on the division into tasks](../sql/filter-renumbers-rows.md). A hash of the columns that the draw's reader sees differs with and without a cache. A hash that omits the clock's columns misses the time that the function itself adds. A window by one stable column would run on one task if that column is constant.
 - **Limits.** The planner cannot see what a function computes. Draws still change if it returns other rows in each job, or if a random string or integer of its own sorts before the columns that identify a row. A cache below the map hides that a column is an unseeded call, which matters only if that column precedes those.
 - **Test.** `test_draws_after_a_map_ignore_columns_that_differ_between_actions` in `test_order.py`.
-- **Cost.** A range sort replaces a hash shuffle, for a seeded draw above a Python map and for a cache of one.
+- **Cost.** A range sort replaces a hash shuffle, for a seeded draw above a Python map and for a cache of one. The table has the median seconds of three runs of `mapInArrow(identity).sample(0.5, 1).count()`, on one worker with two cores of a busy host. No larger cluster was measured.
+
+| Rows | Hash | Rank |
+| --- | --- | --- |
+| 3 million of three short columns | 1.85 | 2.07 |
+| 100,000 arrays of 128 floats | 2.08 | 2.83 |
+| 600 strings of 256 kB | 0.44 | 2.02 |
+| 20,000 of 300 columns | 0.50 | 1.91 |

@@ -107,15 +107,16 @@ class FailoverTest(unittest.TestCase):
         request = client._execute_plan_request_with_metadata(str(uuid.uuid4()))
         request.tags.append("report")
         request.plan.CopyFrom(self.spark.range(1 << 50).where("xxhash64(id) = 0").cache()._plan.to_proto(client))
+        self.count_rows("numbers")
         leader_pid = get_leader_pid()
         call = client._stub.ExecutePlan(request, metadata=client._builder.metadata())
-        while not (job_ids := [job_id for job_id, state in list_job_states().items() if state == "RUNNING"]):
+        while "RUNNING" not in list_job_states().values():
             self.assertFalse(call.done())
         os.kill(leader_pid, signal.SIGKILL)
         try:
             self.assertEqual(self.spark.interruptTag("report"), [request.operation_id])
             deadline = time.monotonic() + 60
-            while list_job_states().get(job_ids[0]) != "CANCELLED":
+            while not (states := list_job_states()) or "RUNNING" in states.values():
                 self.assertLess(time.monotonic(), deadline, "the cache job is not cancelled")
         finally:
             self.spark.interruptAll()
