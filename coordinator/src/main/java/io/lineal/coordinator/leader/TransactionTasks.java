@@ -19,6 +19,7 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.table.Warehouse;
+import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.ChangePreconditions;
 import io.lineal.table.commit.BatchManifests;
 import io.lineal.table.commit.InputLists;
@@ -56,6 +57,7 @@ final class TransactionTasks {
   private final Supplier<RunningJobs> runningJobs;
 
   private final WriteSkewGuard writeSkewGuard = new WriteSkewGuard();
+  private final NameClaims nameClaims = new NameClaims();
   private final Map<String, OpenTransaction> transactionsByJobId = new ConcurrentHashMap<>();
 
   TransactionTasks(
@@ -100,6 +102,7 @@ final class TransactionTasks {
       writeSkewGuard.endTransaction(jobId, List.of());
     }
     writeSkewGuard.endJob(jobId);
+    nameClaims.removeJob(jobId);
     timeouts.removeJob(jobId);
   }
 
@@ -205,18 +208,13 @@ final class TransactionTasks {
           ErrorCode.COMMIT_CONFLICT,
           "The state was restored without the job's tables, and the job may have been cancelled or have failed since the backup");
     }
-    CatalogUpdate catalogUpdate = job.plan().catalogUpdate();
-    if (catalogUpdate != null && catalogUpdate.warehouse() != null) {
-      ChangePreconditions.checkChanges(
-          Warehouse.open(getJobStore(job), catalogUpdate.warehouse()).getClient(),
-          catalogUpdate.changes(),
-          command.earlierCommits());
-    }
+    checkCatalogChanges(command);
     List<TableScan> scans = PlanScans.listScans(job.plan());
     writeSkewGuard.admitTransaction(getJobStore(job), command, scans);
     if (!transactionsByJobId.containsKey(job.jobId())) {
       // A stop has overtaken this step, and other jobs must not wait for it.
       writeSkewGuard.endTransaction(job.jobId(), List.of());
+      nameClaims.removeJob(job.jobId());
     }
     for (TableUpdate update : command.updates()) {
       InputLists.exportLists(getJobStore(job), job.rootUri(), job.jobId(), update.target(), scans);
@@ -237,6 +235,22 @@ final class TransactionTasks {
         command.earlierCommits(),
         jobs,
         WriteSkewGuard.selectViews(command));
+  }
+
+  private void checkCatalogChanges(Command.RunTransaction command) {
+    JobSubmission job = command.job();
+    CatalogUpdate update = job.plan().catalogUpdate();
+    if (update == null || update.warehouse() == null) {
+      return;
+    }
+    CatalogClient client = Warehouse.open(getJobStore(job), update.warehouse()).getClient();
+    Runnable check =
+        () -> ChangePreconditions.checkChanges(client, update.changes(), command.earlierCommits());
+    if (command.index() == job.listTransactionUris().size() - 1) {
+      nameClaims.claimNames(job.jobId(), update.changes(), check);
+    } else {
+      check.run();
+    }
   }
 
   private static String digestOutputs(Command.RunTransaction command) {

@@ -38,6 +38,12 @@ public record FreedNames(String namespaceUrl) {
   private static final String RESERVATION_KIND = "reservations";
   private static final Pattern PROPERTY_VALUE = Pattern.compile("(?s)(\\d{1,18}):(\\w+):(.*)");
 
+  /**
+   * A creation restores one placeholder for each recent drop of its name. Without a bound, the
+   * requests of a loop that creates and drops a namespace's only table would grow quadratically.
+   */
+  private static final int MAX_RESTORED_COUNT = 8;
+
   /** The property {@code lineal.freed.TRANSIT_NAME = EXPIRY_MILLIS:KIND:NAME}. */
   private record Entry(String transitName, long expiryMillis, String kind, String name) {
     Entry(String transitName, String kind, String name) {
@@ -115,11 +121,13 @@ public record FreedNames(String namespaceUrl) {
     }
     Map<String, List<String>> namesByKind = listNamesByKind(KINDS);
     List<String> names = namesByKind.values().stream().flatMap(List::stream).toList();
-    boolean isEmpty =
-        namesByKind.size() == KINDS.size() && names.stream().allMatch(FreedNames::isTransitName);
+    boolean deletesRestorable =
+        namesByKind.size() == KINDS.size()
+            && names.stream().allMatch(FreedNames::isTransitName)
+            && !hasOftenFreedName(entries);
     Set<String> restorableNames =
         entries.stream()
-            .filter(entry -> isEmpty && !isTransitName(entry.name()))
+            .filter(entry -> deletesRestorable && !isTransitName(entry.name()))
             .map(Entry::transitName)
             .filter(names::contains)
             .collect(Collectors.toSet());
@@ -133,6 +141,15 @@ public record FreedNames(String namespaceUrl) {
                   entry -> laterNames.getOrDefault(entry.kind(), List.of()).contains(entry.name()))
               .toList());
     }
+  }
+
+  private static boolean hasOftenFreedName(List<Entry> entries) {
+    return entries.stream()
+        .filter(entry -> !entry.isExpired() && KINDS.contains(entry.kind()))
+        .collect(Collectors.groupingBy(Entry::name, Collectors.counting()))
+        .values()
+        .stream()
+        .anyMatch(count -> count > MAX_RESTORED_COUNT);
   }
 
   /** Job ids start with their time, so the placeholders that expire first come first. */

@@ -144,6 +144,22 @@ class PlaceholderTest extends RequestCopyFixture {
   }
 
   @Test
+  void repeatedCreationOfTheOnlyViewRestoresFewPlaceholders() throws Exception {
+    runJob("CREATE VIEW t AS SELECT 1 a");
+    List<RecordedRequest> firstDrop = recordChanges("DROP VIEW t");
+    for (int round = 0; round < 9; round++) {
+      runJob("CREATE VIEW t AS SELECT 1 a");
+      runJob("DROP VIEW t");
+    }
+
+    List<RecordedRequest> creation = recordChanges("CREATE VIEW t AS SELECT 2 a");
+    sendCopies(firstDrop);
+
+    assertThat(creation).filteredOn(sent -> sent.request().path().endsWith("/tables")).hasSize(1);
+    assertThat(readRows("TABLE t")).containsExactly("2");
+  }
+
+  @Test
   void laterChangeDeletesOnlyExpiredPlaceholders() throws Exception {
     runJob(TABLES + "; CREATE TABLE u AS SELECT 3 a");
     for (RecordedRequest request : recordChanges("DROP TABLE t; ALTER TABLE t_new RENAME TO t")) {
