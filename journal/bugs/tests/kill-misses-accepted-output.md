@@ -16,7 +16,7 @@ Prefetching and copies on peers are off, so the other worker cannot have the los
 | Checks of rows and cache files | Each round | The same |
 | Time of the kill | After the first batch | After all stages but the last, so the salts exist too |
 
-The test no longer kills during a scan or with prefetching. `WorkerLossTest` and `RealisticWorkerLossTest` do both. A run takes 33 s on 4 cores, and three rounds took 65 s.
+That round takes 33 s on 4 cores, and three of the old ones took 65 s. A [recheck](../../rechecks/0.4.1-scheduler.md) added a round with the default settings, whose kills follow each job's first task and need not lose output.
 
 ## The same mistake in `WorkerLossTest`
 
