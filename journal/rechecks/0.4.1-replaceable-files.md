@@ -14,6 +14,8 @@ Each job exported two partitions and inserted a row into a table.
 | The same, with another tool's object from one request | 1 | Published |
 | The same, with another tool's multipart upload | 3 | **Stayed staged**, and lost no file. PyArrow's output stream gave that result even for 4 bytes |
 
+`bin/fault-test --workers 3 --jobs 16 --maintenance --transfers` **did not finish**: it was stopped after 400 s, beside other tests on four cores and at a load average of up to 212. Its 87 faults and 893 reads showed no wrong row, and 45 exports were committed. Its five violations are the missing last scan, and four jobs without an outcome, which were still recovering from lost workers and damaged copies after about four minutes.
+
 ## Limits that had no row
 
 | Limit | Verdict |
