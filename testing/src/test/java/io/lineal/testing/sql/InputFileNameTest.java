@@ -61,6 +61,6 @@ class InputFileNameTest {
       strings = {"t JOIN logs USING (id)", "(SELECT k FROM t GROUP BY k)", "range(3)", "t.files"})
   void rowWithoutOneFileIsRefused(String from) {
     assertThatThrownBy(() -> warehouse.runJob("SELECT input_file_name() FROM " + from))
-        .hasMessageContaining("whose FROM clause is one table");
+        .hasMessageContaining("whose FROM clause is one uncached table");
   }
 }

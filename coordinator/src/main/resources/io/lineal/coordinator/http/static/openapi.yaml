@@ -240,6 +240,7 @@ components:
         input_tables: { type: array, items: { type: string } }
         output_tables: { type: array, items: { type: string }, description: Published or not. }
         redacted: { type: boolean, description: "Whether literals, parameters, plans and messages are removed." }
+        literal_name_offsets: { type: array, items: { type: integer }, description: Of the quoted names in the SQL that are made from values. Absent if there is none. }
     Pool:
       type: object
       properties:
