@@ -132,6 +132,34 @@ class LocalListingTest {
     }
   }
 
+  @Test
+  void deletionOfADroppedTablesLastVersionIsNoOutage() throws IOException {
+    Path metadataDirectory = Files.createDirectories(directory.resolve("dropped/metadata"));
+    Files.createFile(metadataDirectory.resolve("_dropped-v2"));
+    Path version = metadataDirectory.resolve("v2.metadata.json");
+    try (Stores files = Stores.create()) {
+      AtomicBoolean isListed = new AtomicBoolean();
+      Files.createFile(version);
+      Store store =
+          (Store)
+              Proxy.newProxyInstance(
+                  Store.class.getClassLoader(),
+                  new Class<?>[] {Store.class},
+                  (_, method, arguments) -> {
+                    Object result = method.invoke(files, arguments);
+                    if (String.valueOf(result).contains("v2.metadata.json")) {
+                      isListed.set(Files.deleteIfExists(version));
+                    }
+                    return result;
+                  });
+
+      assertThat(new FileLister(store).listFiles("file://" + directory + "/dropped"))
+          .extracting(file -> file.relativePath())
+          .containsExactly("metadata/v2.metadata.json");
+      assertThat(isListed).isTrue();
+    }
+  }
+
   private List<String> listFiles(String path) {
     try (Stores store = Stores.create()) {
       return new WarehouseCatalog(

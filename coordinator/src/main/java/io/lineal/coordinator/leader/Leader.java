@@ -290,8 +290,12 @@ public final class Leader implements AutoCloseable {
         : OwnerLiveness.isOwnerAlive(context.store(), job);
   }
 
-  public List<ClusterStatus.LostWorker> listLostWorkers() {
-    return runQuery((state, _) -> state.getLostWorkers());
+  /** One query, so that no worker is both registered and lost. */
+  public ClusterStatus describeCluster(List<ClusterStatus.CoordinatorStatus> coordinators) {
+    return runQuery(
+        (state, _) ->
+            new ClusterStatus(
+                getEpoch(), coordinators, state.getWorkerStatuses(), state.getLostWorkers()));
   }
 
   public List<ClusterStatus.WorkerStatus> listWorkers() {

@@ -270,12 +270,7 @@ public final class LocalJobService implements SessionJobService {
 
   @Override
   public ClusterStatus getClusterStatus() {
-    Leader leader = leadership.getLeader();
-    return new ClusterStatus(
-        leader.getEpoch(),
-        leadership.listCoordinators(),
-        leader.listWorkers(),
-        leader.listLostWorkers());
+    return leadership.getLeader().describeCluster(leadership.listCoordinators());
   }
 
   private JobStatus restrictStatus(JobStatus status) {

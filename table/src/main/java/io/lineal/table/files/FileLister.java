@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Expands a file, directory or glob to the data files that it denotes. */
 public final class FileLister {
+  private static final String VERSION_PATH = "metadata/v\\d+\\.metadata\\.json";
+
   /** A file, with its path below the directory or the glob's literal prefix. */
   public record ListedFile(Store.ObjectInfo object, String relativePath) {
     /** Returns {@code relativePath} up to and including its last slash. */
@@ -155,7 +157,9 @@ public final class FileLister {
     // A directory looks empty while its mount is missing. An outage that began during the first
     // listing either has ended before a second one, or leaves that empty.
     List<ListedFile> laterFiles = listDataFiles(rootUri, globSegments, matchesHidden);
-    if (laterFiles.isEmpty()) {
+    // The last version of a dropped table vanishes too, and is never read as a plain file.
+    if (laterFiles.isEmpty()
+        && files.stream().noneMatch(listed -> listed.relativePath().matches(VERSION_PATH))) {
       throw ObjectChangedException.createForMissingObject(files.getFirst().object().uri());
     }
     Map<String, ListedFile> filesByUri = new TreeMap<>();
