@@ -7,17 +7,21 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.JsonEnvelope;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The stored form of a job or a submission key: a JSON object that has the format version, the
  * CRC32C of the value's bytes, and the value. Version 1 is the bare value.
  */
 final class ChecksummedJson {
-  /** The CRC32C does not cover the version, and 3 differs from 2 in only one bit. */
-  private static final int FORMAT_VERSION = 4;
+  /** The CRC32C does not cover the version, so any two versions differ in at least two bits. */
+  private static final int FORMAT_VERSION = 7;
 
-  /** Written up to release 0.3.0. Its jobs have no metadata, volumes or transactions. */
-  private static final int PREVIOUS_FORMAT_VERSION = 2;
+  /**
+   * The jobs of version 4, from release 0.4.0, lack the origins of names and their changes of
+   * views. Those of version 2, from 0.3.0, also lack metadata, volumes and transactions.
+   */
+  private static final List<Integer> READABLE_VERSIONS = List.of(FORMAT_VERSION, 4, 2);
 
   private ChecksummedJson() {}
 
@@ -30,12 +34,11 @@ final class ChecksummedJson {
         || startsWith(content, "{\"status\":".getBytes(US_ASCII))) {
       return StoredJson.decodeObject(uri, content, type);
     }
-    byte[] json = JsonEnvelope.unwrapValue(FORMAT_VERSION, content);
-    if (json == null) {
-      json = JsonEnvelope.unwrapValue(PREVIOUS_FORMAT_VERSION, content);
-    }
-    if (json != null) {
-      return StoredJson.decodeObject(uri, json, type);
+    for (int version : READABLE_VERSIONS) {
+      byte[] json = JsonEnvelope.unwrapValue(version, content);
+      if (json != null) {
+        return StoredJson.decodeObject(uri, json, type);
+      }
     }
     throw new LinealException(
         ErrorCode.CORRUPT_INPUT,
