@@ -8,3 +8,10 @@
 - **Limit.** The jobs of release 0.4.0 have no offsets.
 - **Test.** `SparkConnectTest.enforcesTheRolesOfNamedTokens`.
 - **Cost.** One more pass of the lexer, only over a script that has both such names and backticks.
+
+## Open
+
+| Bug | Release 0.4.0 | Why it stays | Expected failure |
+| --- | --- | --- | --- |
+| A job of 0.4.0 keeps such names | Kept them too | Its status does not differ from that of a job without such names, and masking all quoted names would hide the columns of every DataFrame's job | `RedactedOutcomeTest` |
+| `toArrow()` fails if redaction renames a column, because PySpark casts the result to the analyzed schema | The same error | A client that reattaches gets its batches from the redacted job, which no longer has the names. Renaming in the analysis would change `df.columns`. Neither was tried | `DataFrameTest` |

@@ -15,3 +15,13 @@
 | 100,000 arrays of 128 floats | 2.08 | 2.83 |
 | 600 strings of 256 kB | 0.44 | 2.02 |
 | 20,000 of 300 columns | 0.50 | 1.91 |
+
+## Open: a random column that sorts first
+
+A map returns `trace string, user string`, with its own UUID in `trace`. The two halves of a split had 258 of 300 users; Spark 4.1.2 and release 0.4.0, which draw by position, had all. With `user` first, or with the input's `id` instead, Lineal has all too. `DataFrameTest.drawsRepeatAboveAMapWhoseFirstColumnIsRandom` is expected to fail.
+
+| Option, untried | Why not |
+| --- | --- |
+| Sort the columns that the query does not read last | Two actions that read different columns would draw differently, even above a deterministic function |
+| Sort by position before the added columns | Draws above a deterministic function would depend on the division into tasks again |
+| Sort strings that look like UUIDs last | It breaks rows that a stored UUID identifies, and misses other random values |

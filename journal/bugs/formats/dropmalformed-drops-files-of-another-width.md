@@ -10,6 +10,6 @@ Found by a model tester, who compared readers with Spark 4.1.2. Each query omitt
 | The header `,_c0,_c1` gave one column the values of another | A generated name was not checked for uniqueness | An error, as in Spark |
 
 - **Not chosen.** Spark accepts any number of fields if a query omits a column. A truncated row would then count in `count(*)`, and the manual calls it malformed.
-- **Limit.** A scan below a shared join, aggregation or volatile call still reads the columns of all readers.
+- A scan that cannot be copied has [its own fix](shared-scan-drops-rows-of-narrower-file.md).
 - **Tests.** `ReaderTest` in `test_dataframes.py`.
 - **Cost.** Two readers of one such DataFrame parse its files twice, as in Spark. It was not timed.

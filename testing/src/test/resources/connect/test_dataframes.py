@@ -330,6 +330,18 @@ class ReaderTest(SessionTest):
         days = self.spark.read.csv(os.path.join(os.path.dirname(path), "days"), "id int, name string, day int", header=True, mode="DROPMALFORMED")
         self.assertEqual(read_rows(days.select("id")), [(1,)])
 
+    def test_shared_scan_keeps_the_rows_that_each_reader_would(self):
+        self.write_file("users/new.csv", "id,name,city\n2,b,Oslo\n3,c,Rome\n")
+        path = os.path.dirname(self.write_file("users/old.csv", "id,name\n1,a\n4\n"))
+        keys = self.spark.range(5).selectExpr("string(id) AS id")
+        for schema in None, "id string, name string, city string":
+            users = self.spark.read.csv(path, schema, header=True, mode="DROPMALFORMED")
+            grouped = users.groupBy("id").agg(F.max("name").alias("name"), F.max("city").alias("city"))
+            for shared in users.join(keys, "id"), grouped, users.where(F.rand(3) < 2), users.where("rand() < 2"):
+                joined = shared.select("id", "name").join(shared.select("id", "city"), "id")
+                self.assertEqual(sorted(row.id for row in joined.collect()), ["1", "2", "3"])
+                self.assertEqual(sorted(row.id for row in shared.union(shared).collect()), ["2", "2", "3", "3"])
+
     def test_refuses_a_generated_name_that_the_header_has(self):
         for index, header in enumerate([",_c0,_c1", "q,q,Q1"]):
             path = self.write_file(f"{index}.csv", header + "\n0,alice,31\n")

@@ -259,6 +259,11 @@ final class PlanningRun {
     }
 
     @Override
+    public boolean dependsOnReadColumns() {
+      return table.dependsOnReadColumns();
+    }
+
+    @Override
     public SchemaGuesses getGuesses() {
       return table.getGuesses();
     }

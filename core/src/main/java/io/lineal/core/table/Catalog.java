@@ -63,6 +63,11 @@ public interface Catalog {
       return SchemaGuesses.NONE;
     }
 
+    /** Returns whether a scan of all columns can have other rows than a scan of some. */
+    default boolean dependsOnReadColumns() {
+      return false;
+    }
+
     /** Returns the table's directory, or the paths and globs of its files. */
     default List<String> listLocations() {
       return List.of(planScan(List.of(), null).location());

@@ -82,6 +82,9 @@ public record TableScan(
   /** The option of a lookup that is asked only for rows that its first scan has not deleted. */
   private static final String SKIPS_DELETES = "skips_deletes";
 
+  /** A scan's option: the comma-separated indexes of the columns that all its readers use. */
+  private static final String COMMON_COLUMNS = "common_columns";
+
   /** Creates a scan without row ids and deletes. */
   public TableScan(
       String tableName,
@@ -352,18 +355,22 @@ public record TableScan(
     return pairedColumns != null && !pairedColumns.isEmpty();
   }
 
-  /** Spark drops the rows below a CSV header of another width only if a scan reads all columns. */
-  public boolean dependsOnReadColumns() {
-    return csvLayout != null
-        && csvLayout.hasHeader()
-        && "spark".equalsIgnoreCase(options.get("conventions"))
-        && "DROPMALFORMED".equalsIgnoreCase(options.get("mode"));
+  /** Returns a scan for which {@link #coversSchema} counts only {@code commonColumns}. */
+  public TableScan withCommonColumns(List<Integer> commonColumns) {
+    return addOption(
+        COMMON_COLUMNS,
+        commonColumns.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
   /** Returns whether this scan and its pair together read every column but the omitted ones. */
   public boolean coversSchema(Predicate<Field> isOmitted) {
     Set<Integer> readColumns = new HashSet<>(columns);
     readColumns.addAll(Objects.requireNonNullElse(pairedColumns, List.of()));
+    String commonColumns = options.get(COMMON_COLUMNS);
+    if (commonColumns != null) {
+      Set<String> indexes = Set.copyOf(List.of(commonColumns.split(",", -1)));
+      readColumns.removeIf(column -> !indexes.contains(column.toString()));
+    }
     return IntStream.range(0, schema.size())
         .allMatch(
             i ->

@@ -18,6 +18,11 @@ public interface ExtendedTable extends Catalog.Table {
   }
 
   @Override
+  default boolean dependsOnReadColumns() {
+    return table().dependsOnReadColumns();
+  }
+
+  @Override
   default long estimateRowCount() {
     return table().estimateRowCount();
   }

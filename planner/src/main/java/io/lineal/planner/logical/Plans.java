@@ -3,8 +3,8 @@ package io.lineal.planner.logical;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.table.Catalog;
 import io.lineal.core.table.FileFormat;
-import io.lineal.core.table.TableScan;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Filter;
@@ -131,15 +131,19 @@ public final class Plans {
   /** Returns whether evaluating {@code plan} twice is correct and cheaper than storing its rows. */
   public static boolean isCheapToRepeat(LogicalNode plan) {
     // Text is parsed in full by each scan.
-    return isScanPipeline(plan, scan -> scan.format() == FileFormat.PARQUET);
+    return isScanPipeline(plan, Plans::isParquet);
+  }
+
+  public static boolean isParquet(Catalog.Table table) {
+    return table.planScan(List.of(), Expressions.FALSE).format() == FileFormat.PARQUET;
   }
 
   /**
    * Returns whether {@code plan} computes each row from one row of an accepted scan or a constant.
    */
-  public static boolean isScanPipeline(LogicalNode plan, Predicate<TableScan> isAccepted) {
+  public static boolean isScanPipeline(LogicalNode plan, Predicate<Catalog.Table> isAccepted) {
     return switch (plan) {
-      case Scan scan -> isAccepted.test(scan.table().planScan(List.of(), Expressions.FALSE));
+      case Scan scan -> isAccepted.test(scan.table());
       case Values _, Range _, SharedRead _, Filter _, Project _, Union _, BroadcastHint _ ->
           !hasVolatileCall(plan)
               && plan.getInputs().stream().allMatch(input -> isScanPipeline(input, isAccepted));

@@ -53,6 +53,7 @@ public final class Optimizer {
     PlanRule shareGroups = plan -> sharing.shareAggregates(plan, node -> !node.keys().isEmpty());
     return List.of(
         outputs -> SharedPlanInliner.inlinePlans(outputs, registry),
+        CommonColumns::annotateScans,
         new ReaderFirstSimplification(
             new SharedPlanSplitter(registry),
             createSimplification(/* ordered= */ true),

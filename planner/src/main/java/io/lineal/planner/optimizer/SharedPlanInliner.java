@@ -1,7 +1,6 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.core.table.FileFormat;
-import io.lineal.core.table.TableScan;
+import io.lineal.core.table.Catalog;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
@@ -56,7 +55,7 @@ final class SharedPlanInliner {
     boolean copied =
         readCount > 1
             && readCount <= maxCopyCount
-            && Plans.isScanPipeline(shared.getPlan(), SharedPlanInliner::isCopiedScan);
+            && Plans.isScanPipeline(shared.getPlan(), SharedPlanInliner::isCopiedTable);
     if (copied) {
       copiedPlans.add(shared);
     }
@@ -64,8 +63,8 @@ final class SharedPlanInliner {
   }
 
   /** A shared scan has the columns of all its readers, which must not change its rows. */
-  private static boolean isCopiedScan(TableScan scan) {
-    return scan.format() == FileFormat.PARQUET || scan.dependsOnReadColumns();
+  private static boolean isCopiedTable(Catalog.Table table) {
+    return Plans.isParquet(table) || table.dependsOnReadColumns();
   }
 
   private LogicalNode inlineReads(LogicalNode plan) {

@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
+import io.lineal.core.table.CsvLayout;
 import io.lineal.core.table.FileFormat;
 import io.lineal.core.table.FileList;
 import io.lineal.core.table.InputFile;
@@ -286,6 +287,16 @@ public final class FileTable implements Catalog.Table {
         null,
         null,
         sample.csvLayout());
+  }
+
+  /** Spark drops the rows below a CSV header of another width only if a scan reads all columns. */
+  @Override
+  public boolean dependsOnReadColumns() {
+    CsvLayout layout = sample.csvLayout();
+    return layout != null
+        && layout.hasHeader()
+        && new ReadOptions(scanOptions).followsSpark()
+        && "DROPMALFORMED".equalsIgnoreCase(scanOptions.get("mode"));
   }
 
   private FileList pinFiles(List<DirectoryFiles> groups) {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.testsupport.Slow;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The programs in {@code resources/connect} have the assertions. */
 @Slow
@@ -52,12 +54,34 @@ class DataFrameTest {
 
   @Test
   void drawsRepeatAfterASampleWithTheirSeedIsCached() {
-    try (ProcessCluster cluster = startCluster()) {
-      assertThat(
-              new SparkClients(cluster, directory)
-                  .runPython(PROGRAMS.resolve("draws_across_cache.py")))
-          .isEqualTo("0\n");
-    }
+    assertThat(runProgram("draws_across_cache.py")).isEqualTo("0\n");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A Python function of groups or partitions returns a column with other values in each action, such as its own UUID, which [sorts before](sql.md#seeded-draws) the columns that identify a row",
+      effect =
+          "Seeded draws above it change between actions, so two filters on one draw lose and repeat rows. Cache the function's result")
+  @ExpectedToFail(
+      value = "The planner cannot see which columns of a Python function vary",
+      withExceptions = AssertionError.class)
+  void drawsRepeatAboveAMapWhoseFirstColumnIsRandom() {
+    assertThat(runProgram("draws_above_random_column.py")).isEqualTo("300\n");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "PySpark's `toArrow()` reads a result in which [redaction](security.md#redaction) renames a column",
+      effect = "The client raises `ValueError`. Give the column an alias, or use `toPandas()`")
+  @ExpectedToFail(
+      value = "The client casts the result to the analyzed schema, which has the original names",
+      withExceptions = AssertionError.class)
+  void toArrowReadsAColumnThatRedactionRenames() {
+    assertThat(runProgram("redacted_arrow.py")).isEqualTo("[12345]\n");
   }
 
   @Test
@@ -100,9 +124,9 @@ class DataFrameTest {
     runProgram("files.py", "--digests=" + PROGRAMS.resolve("file-digests.txt"));
   }
 
-  private void runProgram(String name, String... arguments) {
+  private String runProgram(String name, String... arguments) {
     try (ProcessCluster cluster = startCluster()) {
-      new SparkClients(cluster, directory).runPython(PROGRAMS.resolve(name), arguments);
+      return new SparkClients(cluster, directory).runPython(PROGRAMS.resolve(name), arguments);
     }
   }
 
