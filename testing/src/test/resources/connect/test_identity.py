@@ -88,6 +88,25 @@ class ActionTest(SessionTest):
         rows = self.gate.run_action(joined.collect, append_to_both)
         self.assertEqual({observation.get["n"], len(rows)}, {rows[0].total})
 
+    def test_all_jobs_read_one_definition_of_a_view(self):
+        self.spark.sql("CREATE VIEW selected AS SELECT id FROM events")
+        observation = Observation()
+        observed = self.spark.table("selected").where(self.gate.function("id") >= 0).observe(observation, F.max("id").alias("id"))
+        rows = self.gate.run_action(observed.collect, lambda: self.other.sql("CREATE OR REPLACE VIEW selected AS SELECT id + 10 AS id FROM events"))
+        self.assertEqual(observation.get["id"], max(row.id for row in rows))
+
+    def test_a_later_job_reads_further_views_at_the_same_state(self):
+        self.spark.sql("CREATE VIEW totals AS SELECT 3 AS total")
+
+        def change_both():
+            self.append_event()
+            self.other.sql("CREATE OR REPLACE VIEW totals AS SELECT 4 AS total")
+
+        observation = Observation()
+        joined = self.events.observe(observation, F.count("*").alias("n")).crossJoin(self.spark.table("totals"))
+        rows = self.gate.run_action(joined.collect, change_both)
+        self.assertEqual({observation.get["n"], len(rows)}, {rows[0].total})
+
     def test_an_overwrite_loses_no_commit_after_its_first_job(self):
         observed = self.events.observe(Observation(), F.count("*"))
         with self.assertRaisesRegex(errors.PySparkException, "COMMIT_CONFLICT"):

@@ -82,7 +82,12 @@ public final class LoadedVersions {
   public boolean isConsistent(LoadedVersions preset) {
     return versions.size() < 2
         || preset.listAddresses().containsAll(listAddresses())
-        || listChangedIndexes(this, loadRound(), Version::getVersionKey).isEmpty();
+        || isCurrent();
+  }
+
+  /** Loads the tables again, and returns whether none has changed. */
+  boolean isCurrent() {
+    return listChangedIndexes(this, loadRound(), Version::getVersionKey).isEmpty();
   }
 
   /** Returns these versions, and those of the tables that only {@code other} has. */

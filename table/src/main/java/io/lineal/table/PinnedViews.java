@@ -1,6 +1,7 @@
 package io.lineal.table;
 
 import io.lineal.table.catalog.IcebergViews;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -42,6 +43,27 @@ public final class PinnedViews {
       }
     }
     return null;
+  }
+
+  /** Returns these versions, and those of the views that only {@code other} has. */
+  PinnedViews addMissing(PinnedViews other) {
+    Map<TableIdentifier, ViewMetadata> all = new HashMap<>(other.versions);
+    all.putAll(versions);
+    return new PinnedViews(all, loader);
+  }
+
+  boolean containsAll(PinnedViews other) {
+    return versions.keySet().containsAll(other.versions.keySet());
+  }
+
+  /** Returns whether the views that {@code other} has too have the same queries there. */
+  boolean agreesWith(PinnedViews other) {
+    return versions.keySet().stream()
+        .filter(other.versions::containsKey)
+        .allMatch(
+            name ->
+                getKey(name, versions.get(name), false)
+                    .equals(getKey(name, other.versions.get(name), false)));
   }
 
   private static List<?> getKey(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the jobs of one action, such as {@code pivot}, have in common: the clock, the versions of
- * their tables, and their listings of files. See journal/dataframe-identity.md.
+ * their tables and views, and their listings of files. See journal/dataframe-identity.md.
  */
 public final class SharedInputs {
   /** Keeps listings, and what the client knows of their tables, beyond one action. */
@@ -38,7 +38,7 @@ public final class SharedInputs {
     private OutdatedException() {
       super(
           ErrorCode.INPUT_CHANGED,
-          "The tables have changed between the jobs of the action; run it again");
+          "The tables or views have changed between the jobs of the action; run it again");
     }
   }
 
@@ -50,6 +50,7 @@ public final class SharedInputs {
   private final SharedLoads<StoredListing> readerListings = new SharedLoads<>();
   private final Set<String> sampledPaths = ConcurrentHashMap.newKeySet();
   private LoadedVersions versions = LoadedVersions.NONE;
+  private PinnedViews views = PinnedViews.NONE;
   private @Nullable Instant time;
 
   public SharedInputs(@Nullable ListingStore listingStore) {
@@ -72,11 +73,16 @@ public final class SharedInputs {
    * @throws OutdatedException if the action must start again. It then has one state of all these
    *     tables from its first job on, however often they change
    */
-  public void addVersions(LoadedVersions pinned) {
+  public void addVersions(PinnedVersions pinned) {
     LoadedVersions earlier = versions;
-    versions = pinned.addMissing(earlier);
-    if (!earlier.getVersions().isEmpty()
-        && !(pinned.agreesWith(earlier) && versions.isConsistent(earlier))) {
+    PinnedViews earlierViews = views;
+    versions = pinned.loadedVersions().addMissing(earlier);
+    views = pinned.views().addMissing(earlierViews);
+    // Each job loads its views anew, so a further view fits the earlier tables only if they are current.
+    if (!pinned.views().agreesWith(earlierViews)
+        || !(earlierViews.containsAll(pinned.views()) || earlier.isCurrent())
+        || (!earlier.getVersions().isEmpty()
+            && !(pinned.loadedVersions().agreesWith(earlier) && versions.isConsistent(earlier)))) {
       versions = versions.loadConsistentVersions();
       throw new OutdatedException();
     }

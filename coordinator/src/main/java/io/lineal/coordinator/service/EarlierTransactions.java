@@ -180,7 +180,7 @@ final class EarlierTransactions {
       if (failure != null) {
         throw failure;
       }
-      inputs.addVersions(versions.loadedVersions());
+      inputs.addVersions(versions);
       return new Run(Objects.requireNonNull(plan));
     }
   }
