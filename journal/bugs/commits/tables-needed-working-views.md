@@ -9,5 +9,5 @@ Found by a model tester, in changes after release 0.4.0.
 | A gateway that always answered the view endpoints with a plain 404 or 405, or the listing or creation of tables with 401, failed drops and swaps that 0.4.0 ran | A reply without an error body counted as a transient fault | `OptionalRequests` takes three such replies for a refusal, if the namespace can be loaded in between. `RENAME TO` and `DROP NAMESPACE` then assume no views, since the catalog itself refuses them if one is in the way |
 
 - **Cost.** Such a change has no fence against second copies, as in a catalog without views. Each refused request takes 200 ms more.
-- **Not changed.** Statements on views still fail behind such a gateway. If they took its reply for absence, a fault of those routes would make `DROP VIEW IF EXISTS` succeed without effect.
+- **Not changed.** Statements on views still fail behind such a gateway. If they took its reply for absence, a fault of those routes would make `DROP VIEW IF EXISTS` succeed without effect. Release 0.4.0 did that behind a plain 404: it also omitted an existing view from `SHOW VIEWS` and `SHOW TABLE EXTENDED`, and failed to read or create one with `TABLE_NOT_FOUND`. Its results were right in a namespace without views, so `namespaceWithoutViewsNeedsNoViewEndpoints` is an expected failure.
 - **Tests.** `ReusedNameTest.tablesNeedNoWorkingViews`, `PlaceholderTest.singleFailureDoesNotOmitThePlaceholder` and `RefusedEndpointTest`.

@@ -75,6 +75,17 @@ class ShellTest(unittest.TestCase):
         self.assertEqual(result.stdout.splitlines(), ["a,b c,'x`y',a + 1,x,y,p,q,n", "1,2,x`y,2,1,2,0,0,7"], result.stderr)
         self.assertRegex(result.stderr, "SQL_INVALID: In an earlier USE or temporary view.*'a'")
 
+    def test_a_view_with_parameters_keeps_its_columns(self):
+        script = """
+            CREATE TABLE t AS SELECT 1 AS a, 2 AS b;
+            CREATE TEMP VIEW v AS SELECT *, '${text}' FROM ${source};
+            ALTER TABLE t ALTER COLUMN b FIRST; TABLE v; DROP TABLE t"""
+        self.command += ["--param=text=secret", "--param=source=t"]
+        for options, header in [([], "a,b,'secret'"), (["--set=redact=true"], "a,b,_c2")]:
+            self.command += options
+            result = self.run_script(script)
+            self.assertEqual(result.stdout.splitlines(), [header, "1,2,secret"], result.stderr)
+
     def test_runs_nothing_in_a_nested_comment(self):
         result = self.run_script("/* outer /* inner; */ SELECT 1 AS a; */ SELECT 2 AS b; /* /* */ SELECT 3 AS c;")
         self.assertEqual(result.stdout.split(), ["b", "2"], result.stderr)

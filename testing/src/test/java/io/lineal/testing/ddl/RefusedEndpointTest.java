@@ -2,6 +2,9 @@ package io.lineal.testing.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.lineal.transaction.CommitBlockedException;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.fixtures.FaultyProxy;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +19,26 @@ class RefusedEndpointTest extends GatewayFixture {
   @Test
   void swapNeedsNoViewEndpoints() {
     assertSwapSucceeds("\\S+ \\S+/views.*", 404);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger = "A gateway answers the view endpoints that its REST catalog advertises with its own 404",
+      effect =
+          "`SHOW VIEWS`, `SHOW TABLE EXTENDED` and `DROP VIEW IF EXISTS` fail, where release 0.4.0 assumed no views. Forward those endpoints")
+  @ExpectedToFail(
+      value = "A missing route cannot be distinguished from an outage that hides existing views",
+      withExceptions = CommitBlockedException.class)
+  void namespaceWithoutViewsNeedsNoViewEndpoints() {
+    runJob("CREATE TABLE t AS SELECT 1 a");
+    gateway.setInterceptor(
+        (header, _, _) ->
+            header.matches("(?s)\\S+ \\S+/views.*") ? FaultyProxy.createErrorReply(404, "") : null);
+
+    assertThat(readRows("SHOW TABLE EXTENDED LIKE '*'")).hasSize(1);
+    assertThat(readRows("SHOW VIEWS")).isEmpty();
+    runJob("DROP VIEW IF EXISTS v");
   }
 
   @Test

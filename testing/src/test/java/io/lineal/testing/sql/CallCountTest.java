@@ -3,6 +3,8 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.JobPlan;
@@ -94,6 +96,36 @@ class CallCountTest {
           """)
   void returnsTheExpectedValue(long expected, String sql) {
     assertThat(runQuery(sql, 0)).isEqualTo(List.of(List.of(expected)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT s, parse_number(s) n, count_deterministic(0, length(s)) c FROM t",
+        "SELECT *, parse_number(s) n FROM (SELECT s, count_deterministic(0, length(s)) c FROM t)"
+      })
+  void callsASharedFunctionOnlyForTheReadersOfItsColumn(String view) {
+    returnsTheExpectedValue(
+        3,
+        """
+        WITH t(s) AS (VALUES ('1'), ('x')), v AS (%s)
+        SELECT sum(n) FROM (SELECT n + c n FROM v WHERE s <> 'x' UNION ALL SELECT c FROM v WHERE s = 'x')"""
+            .formatted(view));
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "Two filters read one view, CTE or DataFrame. Only one needs the result of a Python or Java function, and both need that of a later call",
+      effect =
+          "The first function also gets the other filter's rows, and fails the job if it raises for one. Guard it with `CASE`, or call it last")
+  @ExpectedToFail(
+      value = "The whole input of a call that both readers need is shared",
+      withExceptions = AssertionError.class)
+  void callsAFunctionBelowASharedCallOnlyForTheReadersOfItsColumn() {
+    callsASharedFunctionOnlyForTheReadersOfItsColumn(
+        "SELECT *, count_deterministic(0, length(s)) c FROM (SELECT s, parse_number(s) n FROM t)");
   }
 
   @Test
