@@ -78,7 +78,8 @@ public final class SharedInputs {
     PinnedViews earlierViews = views;
     versions = pinned.loadedVersions().addMissing(earlier);
     views = pinned.views().addMissing(earlierViews);
-    // Each job loads its views anew, so a further view fits the earlier tables only if they are current.
+    // Each job loads its views anew, so a further view fits the earlier tables only if they are
+    // current.
     if (!pinned.views().agreesWith(earlierViews)
         || !(earlierViews.containsAll(pinned.views()) || earlier.isCurrent())
         || (!earlier.getVersions().isEmpty()

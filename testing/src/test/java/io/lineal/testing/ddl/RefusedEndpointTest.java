@@ -2,15 +2,15 @@ package io.lineal.testing.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.lineal.transaction.CommitBlockedException;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.fixtures.FaultyProxy;
+import io.lineal.testsupport.KnownIssue;
+import io.lineal.transaction.CommitBlockedException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway or a token refuses an endpoint that only placeholders and reservations need. */
 class RefusedEndpointTest extends GatewayFixture {
@@ -24,7 +24,8 @@ class RefusedEndpointTest extends GatewayFixture {
   @Test
   @KnownIssue(
       category = KnownIssue.Category.FAILURE,
-      trigger = "A gateway answers the view endpoints that its REST catalog advertises with its own 404",
+      trigger =
+          "A gateway answers the view endpoints that its REST catalog advertises with its own 404",
       effect =
           "`SHOW VIEWS`, `SHOW TABLE EXTENDED` and `DROP VIEW IF EXISTS` fail, where release 0.4.0 assumed no views. Forward those endpoints")
   @ExpectedToFail(

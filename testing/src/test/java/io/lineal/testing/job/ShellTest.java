@@ -2,16 +2,16 @@ package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.List;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.testsupport.Slow;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Most assertions are in a Python program, because Java cannot create a pseudoterminal. */
 @Slow
