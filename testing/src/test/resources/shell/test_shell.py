@@ -86,6 +86,14 @@ class ShellTest(unittest.TestCase):
             result = self.run_script(script)
             self.assertEqual(result.stdout.splitlines(), [header, "1,2,secret"], result.stderr)
 
+    def test_the_star_of_a_view_confirms_no_csv_header(self):
+        with open(f"{self.directory}/names.csv", "w") as file:
+            file.write("alice,paris\nbob,rome\ncarl,oslo\n")
+        self.command.append(f"--table=names={self.directory}/names.csv")
+        result = self.run_script("CREATE TEMP VIEW v AS SELECT * FROM names; SELECT max(alice) AS m FROM v; SELECT count(*) FROM v")
+        self.assertEqual(result.stdout.splitlines(), ["m", "carl"], result.stderr)
+        self.assertRegex(result.stderr, "CORRUPT_INPUT.*can be a header or data")
+
     def test_runs_nothing_in_a_nested_comment(self):
         result = self.run_script("/* outer /* inner; */ SELECT 1 AS a; */ SELECT 2 AS b; /* /* */ SELECT 3 AS c;")
         self.assertEqual(result.stdout.split(), ["b", "2"], result.stderr)

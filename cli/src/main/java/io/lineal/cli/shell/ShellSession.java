@@ -123,7 +123,8 @@ public final class ShellSession {
             explainStatement(extended.removeLast(), Preamble.terminateStatement(sql) + "SELECT 1");
       }
       if (statements.getFirst() instanceof Statement.CreateView view
-          && ViewDefinitions.mayChangeColumns(view)) {
+          && ViewDefinitions.mayChangeColumns(view)
+          && isReadableWithoutNames(view)) {
         JobStatus description =
             runJob("DESCRIBE QUERY SELECT * FROM (%s)".formatted(view.text()), listener);
         if (description.state() != JobState.SUCCEEDED) {
@@ -148,6 +149,22 @@ public final class ShellSession {
                   ResultPrinter.printResult(service, request, status, format);
                   return status;
                 }));
+  }
+
+  /**
+   * Returns false if the view reads a CSV file whose header is only a guess. A column's name in a
+   * script confirms that guess, so the shell must not add one.
+   */
+  private boolean isReadableWithoutNames(Statement.CreateView view) {
+    try {
+      var _ = explainStatement(preamble, "SELECT 1 FROM (%s) LIMIT 0".formatted(view.text()));
+      return true;
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.CORRUPT_INPUT || e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private static boolean needsScript(Statement statement) {
