@@ -388,6 +388,11 @@ class WriterTest(SessionTest):
         self.create_rows((5, "b")).writeTo("unpartitioned").create()
         self.create_rows().write.insertInto("unpartitioned", overwrite=True)
         self.assertEqual(self.spark.table("unpartitioned").count(), 0)
+        for _ in range(2):
+            static_writer.insertInto("unpartitioned", overwrite=True)
+        self.assertEqual(read_rows(self.spark.table("unpartitioned")), [(9, "b")])
+        self.create_rows((1, "a")).writeTo("buckets").partitionedBy(F.partitioning.bucket(2, "id")).create()
+        self.assert_refused("partitionOverwriteMode=static", lambda: static_writer.insertInto("buckets", overwrite=True))
 
     def test_a_missing_table_is_an_error(self):
         rows = self.create_rows((1, "a"))

@@ -206,6 +206,13 @@ final class Operation implements QueryRunner {
     return listings.loadIntColumns(readerKey, inference);
   }
 
+  /** DESCRIBE has one row per column, and then those of the partition fields. */
+  @Override
+  public boolean isPartitioned(String quotedName) {
+    return analyzeScript("DESCRIBE TABLE " + quotedName).inspectionRows().size()
+        > describeQuery("TABLE " + quotedName).size();
+  }
+
   @Override
   public ArrowRows readCatalog(Catalog request) {
     return new CatalogRequests(this).handleRequest(request);

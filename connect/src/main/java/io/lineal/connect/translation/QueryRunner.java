@@ -29,6 +29,9 @@ public interface QueryRunner {
   /** Returns a name for the table {@code name} that no temporary view hides. */
   String qualifyTableName(String name);
 
+  /** Returns whether a table has partition fields, and runs no job. */
+  boolean isPartitioned(String quotedName);
+
   /** Returns the keys of the session's cached relations. */
   Set<String> listCacheKeys();
 

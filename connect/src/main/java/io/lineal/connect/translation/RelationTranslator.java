@@ -82,6 +82,10 @@ final class RelationTranslator {
     return runner.qualifyTableName(name);
   }
 
+  boolean isPartitioned(String quotedName) {
+    return runner.isPartitioned(quotedName);
+  }
+
   String addStep(Step step) {
     return steps.addStep(step);
   }

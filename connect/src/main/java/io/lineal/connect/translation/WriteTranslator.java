@@ -54,7 +54,10 @@ record WriteTranslator(RelationTranslator relations) {
       String mode = takeOverwriteMode(options, isDynamic ? "dynamic_if_partitioned" : "static");
       // Spark ignores the option for an Iceberg table, and keeps the partitions that get no rows.
       Refusals.refuseIf(
-          overwrites && isDynamic && mode.equalsIgnoreCase("static"),
+          overwrites
+              && isDynamic
+              && mode.equalsIgnoreCase("static")
+              && relations.isPartitioned(removeBranch(table)),
           "The option partitionOverwriteMode=static of insertInto in a dynamic session, unlike writeTo(table).overwrite(lit(True)),");
       return insertRows(table, overwrites, mode, query, options);
     }
@@ -186,7 +189,11 @@ record WriteTranslator(RelationTranslator relations) {
 
   /** Returns a statement that fails for a missing table, which INSERT would create. */
   static String requireTable(String quotedName) {
-    return "REFRESH TABLE " + quotedName.replaceFirst("\\.`branch_[^`]*`$", "") + ";\n";
+    return "REFRESH TABLE " + removeBranch(quotedName) + ";\n";
+  }
+
+  private static String removeBranch(String quotedName) {
+    return quotedName.replaceFirst("\\.`branch_[^`]*`$", "");
   }
 
   private static String insertRows(
