@@ -51,6 +51,13 @@ public record CacheEntry(
         .withContent(kind == Kind.CACHE ? sources : Set.of(), null);
   }
 
+  /** Makes an unread cache without sources a reader of every path, until its first read. */
+  CacheEntry completeSources() {
+    return kind == Kind.CACHE && layout == null && sources.isEmpty()
+        ? withContent(Set.of("**"), null)
+        : this;
+  }
+
   public CacheEntry handleSourceChange() {
     return switch (kind) {
       case CACHE -> discardRows();

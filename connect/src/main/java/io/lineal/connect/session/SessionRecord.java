@@ -46,8 +46,14 @@ public record SessionRecord(
   private static final int MAX_ENDED_OPERATION_COUNT = 200;
   private static final int MAX_METRICS_LENGTH = 1 << 20;
 
-  /** A record of format version 1 has no operations and listings. */
+  /**
+   * A record of format version 1 has no operations and listings, and no sources of an unread cache.
+   */
   public SessionRecord {
+    if (listings == null) {
+      caches = new HashMap<>(caches);
+      caches.replaceAll((_, entry) -> entry.completeSources());
+    }
     operations = Objects.requireNonNullElse(operations, List.of());
     listings = Objects.requireNonNullElse(listings, List.of());
   }

@@ -2,10 +2,12 @@ package io.lineal.connect.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.service.SessionJobService;
+import io.lineal.core.Serialization;
 import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.plan.Settings;
@@ -19,6 +21,7 @@ import io.lineal.planner.session.SessionState;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
+import io.lineal.table.files.Globs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -54,6 +57,28 @@ class StoredSessionTest {
     session.updateRecord(_ -> createSampleRecord(session.serverId()));
 
     assertOpens(directory);
+  }
+
+  @Test
+  void anUnreadCacheOfFormatVersion1MayReadEveryPath() throws IOException {
+    ObjectNode json =
+        Serialization.JSON.valueToTree(
+            SessionRecord.createEmpty()
+                .updateCaches(
+                    entries ->
+                        entries.put("a", CacheEntry.createEmpty(CacheEntry.Kind.CACHE, "", null))));
+    assertThat(mayReadPath(json, "file:///data/t")).isFalse();
+
+    json.remove(List.of("operations", "listings"));
+
+    assertThat(mayReadPath(json, "file:///data/t")).isTrue();
+    assertThat(mayReadPath(json, "s3://bucket/t")).isTrue();
+  }
+
+  private static boolean mayReadPath(ObjectNode json, String path) throws IOException {
+    return Serialization.JSON.treeToValue(json, SessionRecord.class).caches().values().stream()
+        .flatMap(entry -> entry.sources().stream())
+        .anyMatch(source -> Globs.mayBeWithin(source, path));
   }
 
   private void assertOpens(Path directory) {
