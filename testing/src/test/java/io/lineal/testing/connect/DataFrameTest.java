@@ -48,6 +48,25 @@ class DataFrameTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A session has two [readers](dataframes.md#reading) of one path, and refreshes a view over one, or caches one and writes the path",
+      effect =
+          "The other reader also gets the new files, unlike in Spark. To keep its rows, call `localCheckpoint` first")
+  @ExpectedToFail(
+      value = "A refresh selects the listings by their paths",
+      withExceptions = AssertionError.class)
+  void refreshOfAViewKeepsTheFilesOfAnotherReader() {
+    try (ProcessCluster cluster = startCluster()) {
+      assertThat(
+              new SparkClients(cluster, directory)
+                  .runPython(PROGRAMS.resolve("refresh_of_another_reader.py")))
+          .isEqualTo("1\n");
+    }
+  }
+
+  @Test
   void keepsCachedRows() {
     runProgram("test_cache.py", "CacheTest");
   }
