@@ -29,7 +29,7 @@ class ShellTest {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "A table's columns change below a temporary view of [`lineal shell`](shell.md): their types, or their order or number if the view's query has `*` and two columns of one name",
+          "A table's columns change below a temporary view of [`lineal shell`](shell.md): their types, or their order or number if the view's query has `*` and either two columns of one name or a CSV input with a guessed header",
       effect =
           "The view follows the table, so its column list can name other columns. Spark keeps the view's columns and types, or fails")
   @ExpectedToFail(
