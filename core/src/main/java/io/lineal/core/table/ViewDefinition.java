@@ -63,6 +63,19 @@ public record ViewDefinition(
         (defaultNamespace + "\0" + names + "\0" + sql).getBytes(StandardCharsets.UTF_8));
   }
 
+  public ViewDefinition removeTime() {
+    return new ViewDefinition(
+        sql,
+        columns,
+        queryColumnNames,
+        defaultCatalog,
+        defaultNamespace,
+        properties,
+        otherDialects,
+        inputColumns,
+        null);
+  }
+
   public ViewDefinition withProperties(Map<String, String> newProperties) {
     return new ViewDefinition(
         sql,

@@ -133,8 +133,7 @@ public final class ChangePreconditions {
       return false;
     }
     try {
-      return IcebergViews.readDefinition(change.identifier().getLast(), current)
-          .equals(change.definition());
+      return IcebergViews.hasDefinition(current, change.definition());
     } catch (LinealException _) {
       // Another engine's definition can have a dialect or types that no job can set.
       return false;

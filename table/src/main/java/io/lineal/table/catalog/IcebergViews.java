@@ -125,6 +125,15 @@ public final class IcebergViews {
         .build();
   }
 
+  /** Compares the stored forms, in which a TINYINT is an INT, and ignores a version's time. */
+  static boolean hasDefinition(ViewMetadata view, ViewDefinition definition) {
+    ViewDefinition actual = readDefinition("", view);
+    ViewDefinition expected = readDefinition("", addVersion(null, definition, ""));
+    return definition.definitionTimeMillis() != null
+        ? actual.equals(expected)
+        : actual.removeTime().equals(expected.removeTime());
+  }
+
   private static Map<String, String> readDialects(ViewMetadata view) {
     Map<String, String> sqlByDialect = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (ViewRepresentation representation : view.currentVersion().representations()) {

@@ -57,6 +57,21 @@ class CatalogConflictTest extends CatalogFixture {
     assertThat(readRows("TABLE v")).containsExactly("5");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT TINYINT(id) x FROM t",
+        "VALUES (1)",
+        "SELECT NULL x, ARRAY(1S) y, STRUCT(id) z FROM t"
+      })
+  void equalViewsAreComparedInTheirStoredForm(String query) {
+    String script = "CREATE OR REPLACE VIEW v AS " + query + "; INSERT INTO t VALUES (2)";
+
+    runAroundAction(script, () -> runJob(script));
+
+    assertThat(readRows("SELECT count(*) FROM t")).containsExactly("3");
+  }
+
   @Test
   void overlappingSwapsOfViewsDoNotCountAsOne() {
     runJob("CREATE VIEW v AS SELECT 1 x; CREATE VIEW w AS SELECT 2 x");
