@@ -51,6 +51,14 @@ class RandomScheduleTest {
         .isEmpty();
   }
 
+  @Test
+  void aTaskThatMovesAmongDeadWorkersIsNotBlamedForThem() {
+    assertThat(
+            ScheduleSummary.runSchedules(4_100_080_395L, 1, 1, RemovedProtection.NONE, true)
+                .getFailures())
+        .isEmpty();
+  }
+
   /** Without the fix, only the last two seeds still reach the deadlock. */
   @ParameterizedTest
   @ValueSource(longs = {52_163_367, 52_095_114, 52_993_506})

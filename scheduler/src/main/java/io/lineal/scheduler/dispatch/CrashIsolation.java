@@ -54,6 +54,9 @@ public final class CrashIsolation {
 
   /** Returns the workers that may run a batch of {@code run} that starts at {@code taskIndex}. */
   public Predicate<Worker> createWorkerFilter(StageRun run, int taskIndex) {
+    if (run.isBackingOff(taskIndex)) {
+      return _ -> false;
+    }
     Predicate<Worker> permitted =
         needsIsolation(run, taskIndex)
             ? worker ->

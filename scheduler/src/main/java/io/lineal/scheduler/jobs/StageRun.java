@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class StageRun {
   public static final long SMALL_STAGE_BYTES = 8L << 20;
 
+  private static final long INTERRUPTION_BACKOFF_MILLIS = 100;
+
   private static final int MIN_STRIPED_WAVE_COUNT = 3;
   private static final int SLOTS_PER_STRIPE = 64;
   private static final int MAX_STRIPE_COUNT = 32;
@@ -83,6 +85,7 @@ public final class StageRun {
   private final RetryCounts interruptionCounts;
 
   private boolean interruptedSinceSuccess;
+  private long lastInterruptionMillis;
   private final Map<ErrorCode, Long> firstFailureMillis = new EnumMap<>(ErrorCode.class);
 
   /** Derives the pending tasks from the durable state. */
@@ -173,6 +176,16 @@ public final class StageRun {
   public void recordInterruption(TaskRange tasks) {
     interruptionCounts.incrementCounts(tasks);
     interruptedSinceSuccess = true;
+    lastInterruptionMillis = job.timers.getNowMillis();
+  }
+
+  /**
+   * The connections of workers that die together close one after the other. A task that moved to
+   * the next at once could be interrupted by each, and would be taken for their cause.
+   */
+  public boolean isBackingOff(int taskIndex) {
+    return interruptionCounts.getCount(taskIndex) > 1
+        && job.timers.getNowMillis() - lastInterruptionMillis < INTERRUPTION_BACKOFF_MILLIS;
   }
 
   public void recordFailureTime(ErrorCode code, long nowMillis) {
