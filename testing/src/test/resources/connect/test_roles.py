@@ -79,7 +79,7 @@ pivoted = contacts.groupBy("channel").pivot("email").count()
 sums = pivoted.groupBy().sum()
 for frame in sums, sums.groupBy().max(), pivoted.localCheckpoint().groupBy().avg():
     assert [tuple(row) for row in frame.collect()] == [(1,)]
-for frame in pivoted.fillna(0), pivoted.dropna(), pivoted.replace(2, 3), pivoted.select(pivoted.columns), pivoted.dropDuplicates(), pivoted.cache().groupBy("channel").min():
+for frame in pivoted.fillna(0), pivoted.dropna(), pivoted.replace(2, 3), pivoted.select(pivoted.columns), pivoted.select([name.upper() for name in pivoted.columns]), pivoted.dropDuplicates(), pivoted.cache().groupBy("channel").min():
     assert [tuple(row) for row in frame.collect()] == [("email", 1)]
 for frame in pivoted.describe(), pivoted.summary("count"), pivoted.unpivot("channel", None, "name", "total"):
     assert frame.collect()

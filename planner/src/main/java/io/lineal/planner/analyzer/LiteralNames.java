@@ -1,6 +1,5 @@
 package io.lineal.planner.analyzer;
 
-import com.google.common.collect.Sets;
 import io.lineal.core.type.Field;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.parser.LiteralMask;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -43,9 +43,12 @@ final class LiteralNames {
     if (names.isEmpty() || sql.indexOf('`') < 0) {
       return List.of();
     }
-    Set<String> hiddenNames = Sets.difference(names, registry.listLeafNames());
+    Set<String> leafNames = registry.listLeafNames();
+    Set<String> hiddenNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    hiddenNames.addAll(names);
     return LiteralMask.maskSql(sql).quotedNames().entrySet().stream()
         .filter(entry -> hiddenNames.contains(entry.getValue()))
+        .filter(entry -> !leafNames.contains(entry.getValue()))
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
