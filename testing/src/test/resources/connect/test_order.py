@@ -125,6 +125,13 @@ class OrderTest(SessionTest):
             validation = drawn.where("draw >= 0.8").collect()
             self.assertCountEqual([int(row.user) for row in training + validation], range(300))
 
+    def test_draws_after_a_map_ignore_random_results_of_scalar_functions(self):
+        create_uuid = F.udf(lambda: str(uuid.uuid4())).asNondeterministic()
+        for request in create_uuid(), F.udf(lambda text: text[:8])("token"):
+            users = self.spark.range(0, 300, 1, 4).withColumn("token", F.expr("uuid()")).select(request.alias("request"), "id")
+            drawn = users.mapInArrow(lambda batches: batches, users.schema).select("id", F.rand(42).alias("draw"))
+            self.assertCountEqual([row.id for row in drawn.where("draw < 0.8").collect() + drawn.where("draw >= 0.8").collect()], range(300))
+
     def test_each_side_of_a_cogroup_keeps_its_order(self):
         rows = self.spark.range(0, 6, 1, 3).withColumn("key", F.col("id") % 2)
         describe = lambda key, left, right: pd.DataFrame([[key[0], str([*left.id, *right.id])]])

@@ -6,6 +6,7 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PythonFunction;
+import io.lineal.core.plan.PythonFunction.Kind;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
@@ -54,15 +55,15 @@ record PythonRowOrder(ColumnRegistry registry) {
         : Stability.INPUT_COLUMN;
   }
 
-  /** A Python function is assumed to copy the argument that has the name of {@code column}. */
+  /** A Python map is assumed to copy the argument that has the name of {@code column}. */
   private Collection<ColumnReference> listSources(ColumnReference column) {
     return Expressions.getColumns(
         Lists.flatMap(
             registry.getSources(column),
             source ->
-                PythonFunction.findFunction(source) == null
-                    ? List.<Expression>of(source)
-                    : selectArguments((Call) source, column)));
+                isMapCall(source)
+                    ? selectArguments((Call) source, column)
+                    : List.<Expression>of(source)));
   }
 
   private List<Expression> selectArguments(Call call, ColumnReference column) {
@@ -75,8 +76,16 @@ record PythonRowOrder(ColumnRegistry registry) {
         .toList();
   }
 
+  private static boolean isMapCall(Expression expression) {
+    PythonFunction function = PythonFunction.findFunction(expression);
+    return function != null
+        && (function.findKind() == Kind.MAP || function.findKind() == Kind.GROUPED_MAP);
+  }
+
+  /** A Python function counts only after {@code asNondeterministic}. */
   private static boolean isRandom(Call call) {
-    return !SeededCalls.isSeeded(call) && PythonFunction.findFunction(call) == null;
+    PythonFunction function = PythonFunction.findFunction(call);
+    return function == null ? !SeededCalls.isSeeded(call) : !function.isMovable() && !isMapCall(call);
   }
 
   private static boolean containsTimestamp(DataType type) {

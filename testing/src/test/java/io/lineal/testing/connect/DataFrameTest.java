@@ -80,7 +80,7 @@ class DataFrameTest {
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
-          "A Python function of groups or partitions returns a column with other values in each action, such as its own UUID, which [sorts before](sql.md#seeded-draws) the columns that identify a row",
+          "A Python function of groups or partitions returns a column with other values in each action, such as a UUID from Python code or a hash of the current time, which [sorts before](sql.md#seeded-draws) the columns that identify a row",
       effect =
           "Seeded draws above it change between actions, so two filters on one draw lose and repeat rows. Cache the function's result")
   @ExpectedToFail(
