@@ -85,7 +85,9 @@ record PythonRowOrder(ColumnRegistry registry) {
   /** A Python function counts only after {@code asNondeterministic}. */
   private static boolean isRandom(Call call) {
     PythonFunction function = PythonFunction.findFunction(call);
-    return function == null ? !SeededCalls.isSeeded(call) : !function.isMovable() && !isMapCall(call);
+    return function == null
+        ? !SeededCalls.isSeeded(call)
+        : !function.isMovable() && !isMapCall(call);
   }
 
   private static boolean containsTimestamp(DataType type) {

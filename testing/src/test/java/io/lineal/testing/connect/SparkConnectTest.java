@@ -103,7 +103,8 @@ class SparkConnectTest {
           .extracting(job -> job.metadata().submitter())
           .containsOnly("analyst", "nightly");
       for (JobSummary job : cluster.createClient().listJobs(100, null)) {
-        assertThat(cluster.createClient().getJobStatus(job.jobId()).sql()).doesNotContainIgnoringCase("a@b");
+        assertThat(cluster.createClient().getJobStatus(job.jobId()).sql())
+            .doesNotContainIgnoringCase("a@b");
       }
     }
   }
