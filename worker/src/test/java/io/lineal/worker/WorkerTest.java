@@ -93,6 +93,8 @@ class WorkerTest {
   private long nextSequence;
   private long attemptStartMillis;
   private final Semaphore uploadStarts = new Semaphore(0);
+  private final Semaphore readPermit = new Semaphore(1);
+  private final Semaphore readStarts = new Semaphore(0);
 
   @BeforeEach
   void startWorker() throws InterruptedException {
@@ -129,7 +131,7 @@ class WorkerTest {
     }
   }
 
-  /** Returns a store whose uploads wait while the test holds {@code uploadPermit}. */
+  /** Returns a store whose uploads and range reads wait while the test holds their permit. */
   private Store createGatedStore() {
     Store store = Stores.create();
     InvocationHandler handler =
@@ -138,6 +140,11 @@ class WorkerTest {
             uploadStarts.release();
             uploadPermit.acquire();
             uploadPermit.release();
+          } else if (method.getName().equals("readRange")) {
+            readStarts.release();
+            // A system call on an unresponsive mount ignores interrupts too.
+            readPermit.acquireUninterruptibly();
+            readPermit.release();
           }
           try {
             return method.invoke(store, arguments);
@@ -196,11 +203,7 @@ class WorkerTest {
 
   @Test
   void readsACheckpointAfterTheSegmentIsFreed() throws Exception {
-    BatchId segment = runProducer();
-    checkpointSegment(segment);
-    leader.sendMessage(new CoordinatorMessage.FreeSegments(List.of(segment)));
-    waitUntilFileCount(0);
-    listSegment(segment, null, true);
+    BatchId segment = listCheckpointOnly();
     startBatch(CONSUMER, false);
     BatchMetrics metrics = leader.receiveMessage(BatchSucceeded.class).metrics();
     assertThat(metrics.inputRowCount()).isEqualTo(ROW_COUNT);
@@ -208,6 +211,24 @@ class WorkerTest {
     leader.sendMessage(new CoordinatorMessage.CheckpointSegments(List.of(segment), false));
     assertThat(leader.receiveMessage(WorkerMessage.CheckpointFailed.class).code())
         .isEqualTo(ErrorCode.SEGMENT_UNAVAILABLE);
+  }
+
+  @Test
+  void cancelsABatchWhoseCheckpointReadNeverReturns() throws Exception {
+    listCheckpointOnly();
+    readPermit.acquire();
+    try {
+      readStarts.drainPermits();
+      BatchId reader = startBatch(CONSUMER, false);
+      readStarts.acquire();
+
+      leader.sendMessage(new CoordinatorMessage.CancelBatch(reader));
+
+      assertThat(leader.receiveMessage(BatchFailed.class).code()).isEqualTo(ErrorCode.CANCELLED);
+      runProducer();
+    } finally {
+      readPermit.release();
+    }
   }
 
   @Test
@@ -598,6 +619,16 @@ class WorkerTest {
   private BatchId runProducer() throws InterruptedException {
     startBatch(PRODUCER, false);
     return leader.receiveMessage(BatchSucceeded.class).batch();
+  }
+
+  /** Produces a segment whose only copy is its checkpoint. */
+  private BatchId listCheckpointOnly() throws InterruptedException {
+    BatchId segment = runProducer();
+    checkpointSegment(segment);
+    leader.sendMessage(new CoordinatorMessage.FreeSegments(List.of(segment)));
+    waitUntilFileCount(0);
+    listSegment(segment, null, true);
+    return segment;
   }
 
   private void checkpointSegment(BatchId segment) throws InterruptedException {
