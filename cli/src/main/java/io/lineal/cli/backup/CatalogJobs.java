@@ -4,14 +4,20 @@ import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.standalone.OpenCommits;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.storage.Store;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.iceberg.TableLocations;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the pending catalog changes of a state that is restored without its warehouse. */
+/** Finds the pending catalog changes of a state that is restored with only some other parts. */
 final class CatalogJobs {
   private final Store store;
   private final String stateUri;
@@ -34,6 +40,48 @@ final class CatalogJobs {
         restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE);
       }
     }
+  }
+
+  /**
+   * A pending job's transaction can be in a directory that is not restored. Its marker would then
+   * claim the changes that the restore of {@code warehouse} removes.
+   *
+   * @param copiedUris the original URIs of the backup's files
+   */
+  void deleteLaterMarkers(String warehouse, Set<String> copiedUris) {
+    Collection<DurableJob> jobs;
+    try {
+      jobs = OpenCommits.readRunningJobs(store, stateUri);
+    } catch (LinealException e) {
+      logKeptMarker(e);
+      return;
+    }
+    String resolvedWarehouse = resolveWarehouse(warehouse);
+    jobs.stream()
+        .map(DurableJob::getSubmission)
+        .filter(job -> resolvedWarehouse.equals(findChangedWarehouse(job.attachment())))
+        .flatMap(job -> Stream.ofNullable(job.listTransactionUris().lastEntry()))
+        .map(transaction -> JobLayout.getCatalogMarkerUri(transaction.getValue()))
+        .filter(uri -> !copiedUris.contains(uri))
+        .forEach(this::deleteMarker);
+  }
+
+  private void deleteMarker(String uri) {
+    try {
+      if (store.findObject(uri) != null) {
+        store.deleteObjects(List.of(uri));
+      }
+    } catch (LinealException e) {
+      logKeptMarker(e);
+    }
+  }
+
+  /** A damaged log or an unreachable table must not prevent the restore of the warehouse. */
+  private static void logKeptMarker(LinealException failure) {
+    System.getLogger(CatalogJobs.class.getName())
+        .log(
+            System.Logger.Level.WARNING,
+            "A pending job may omit its changes of the catalog: " + failure.getMessage());
   }
 
   static @Nullable String findChangedWarehouse(String attachment) {

@@ -104,6 +104,7 @@ public final class Restore {
     List<String> markerUris = listMarkerUris(roots);
     markerUris.forEach(uri -> store.putObject(uri, List.of()));
     markUndoneJobs(roots);
+    deleteLaterCatalogMarkers(roots);
     writeTargets(targets);
     if (catalog != null) {
       if (catalog.url().equals(roots.get(Backup.WAREHOUSE))) {
@@ -215,6 +216,17 @@ public final class Restore {
               listOriginalUris(),
               Objects.equals(warehouse, getRoots().get(Backup.WAREHOUSE)) ? warehouse : null)
           .markJobs(Uris.resolveUri(backupUri, Backup.STATE));
+    }
+  }
+
+  /** The state may be restored afterwards, so the jobs are those of its copy. */
+  private void deleteLaterCatalogMarkers(Map<String, String> roots) {
+    String warehouse = roots.get(Backup.WAREHOUSE);
+    if (warehouse != null
+        && warehouse.equals(getRoots().get(Backup.WAREHOUSE))
+        && index.roots().containsKey(Backup.STATE)) {
+      new CatalogJobs(store, Uris.resolveUri(backupUri, Backup.STATE))
+          .deleteLaterMarkers(warehouse, listOriginalUris());
     }
   }
 

@@ -9,6 +9,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.RestCatalogClient;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a REST catalog, the state or both, around changes of names, views and namespaces. */
 @Timeout(120)
@@ -190,6 +192,31 @@ class RestoredCatalogTest {
         .isEqualTo(outputs.stream().map(JobStatus.Output::snapshotId).toList());
     assertThat(fixture.queryRows("SHOW TABLES")).isEqualTo(tables);
     assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[3]]");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A job that is pending during a backup creates a REST table, and `--state` is restored without the table's directory, after a later transaction or the restore of the catalog has removed the table",
+      effect =
+          "The job ends with `OUTCOME_UNKNOWN`, although it had succeeded. Check its tables before you repeat it")
+  @ExpectedToFail(
+      value = "A dropped table looks like one that a restore of the catalog has removed",
+      withExceptions = AssertionError.class)
+  void jobOfARestoredStateAdoptsItsCreationOfADroppedTable() throws Exception {
+    fixture.stopCluster();
+    fixture.startCoordinator();
+    JobStatus job = fixture.submitJob("CREATE TABLE w AS SELECT id FROM t", null);
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.startWorker();
+    fixture.waitForSuccess(job);
+    fixture.runJob("DROP TABLE w");
+
+    fixture.restoreBackup(backupUri, Backup.STATE);
+    fixture.startCluster();
+
+    fixture.waitForSuccess(job);
   }
 
   private void restoreEverything(String backupUri) throws Exception {

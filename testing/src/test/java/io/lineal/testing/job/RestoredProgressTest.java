@@ -3,12 +3,14 @@ package io.lineal.testing.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.cli.backup.Backup;
+import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a part of a backup whose time differs from the progress of a pending job or session. */
 @Timeout(120)
@@ -56,19 +60,47 @@ class RestoredProgressTest {
 
   @Test
   void jobFindsItsLostCommitAfterABackupWithoutTheState() throws Exception {
-    startCluster(true);
-    String stateUri = fixture.roots.remove(Backup.STATE);
-    String backupUri = fixture.createBackup((_, _) -> {});
-    fixture.roots.put(Backup.STATE, stateUri);
-    JobStatus job =
-        interruptJob(
-            "INSERT INTO t SELECT 2; CREATE OR REPLACE VIEW live AS SELECT 1 AS a", "/views/live");
+    assertConflictAfterBackupWithoutState(
+        "INSERT INTO t SELECT 2; CREATE OR REPLACE VIEW live AS SELECT 1 AS a");
+  }
 
-    restoreWarehouse(backupUri);
-    fixture.startCluster();
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A job is pending after its last commit, and the warehouse is restored by other tools, or from a backup without `--state`, to a time before the job created, altered or dropped a table, or changed a view, name or namespace",
+      effect =
+          "The job makes only its remaining changes, and succeeds. Back up `--state` too, and use `lineal restore`")
+  @ExpectedToFail(
+      value = "The table looks like one that another job has dropped",
+      withExceptions = AssertionError.class)
+  void jobFindsItsLostTableAfterABackupWithoutTheState() throws Exception {
+    assertConflictAfterBackupWithoutState(
+        "CREATE TABLE w AS SELECT 2 AS id; CREATE OR REPLACE VIEW live AS SELECT 1 AS a");
+  }
 
-    assertThat(waitForJob(job).errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
-    assertThat(fixture.queryRows(COLORS_SQL)).isEqualTo("[[blue, green]]");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobRepeatsItsCatalogUpdateIfItsTransactionIsKept(boolean hasRestCatalog) throws Exception {
+    repeatJobAfterRestore(
+        hasRestCatalog, "DROP VIEW candidate; ALTER VIEW live AS SELECT 'red' AS a");
+
+    assertThat(fixture.queryRows("SELECT * FROM candidate")).isNull();
+    assertThat(fixture.queryRows("SELECT * FROM live")).isEqualTo("[[red]]");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A job that is pending during a backup then [reuses a REST name](ddl.md#commits), as in a swap, and the state and the catalog are restored while its placeholder `_lineal_JOB_N` exists",
+      effect =
+          "The job fails after a part of its changes. Before the restore, remove these tables too, with another client of the catalog")
+  @ExpectedToFail(
+      value = "The repeated job has the same transit names",
+      withExceptions = AssertionError.class)
+  void jobRepeatsASwapWhosePlaceholderIsKept() throws Exception {
+    repeatJobAfterRestore(true, SWAP_SQL);
   }
 
   @Test
@@ -140,6 +172,45 @@ class RestoredProgressTest {
     assertThat(session.resolve("restored")).exists();
   }
 
+  private void assertConflictAfterBackupWithoutState(String sql) throws Exception {
+    startCluster(true);
+    String stateUri = fixture.roots.remove(Backup.STATE);
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.roots.put(Backup.STATE, stateUri);
+    JobStatus job = interruptJob(sql, "/views/live");
+
+    restoreWarehouse(backupUri);
+    fixture.startCluster();
+
+    assertThat(waitForJob(job).errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
+    assertThat(fixture.queryRows(COLORS_SQL)).isEqualTo("[[blue, green]]");
+  }
+
+  /** The job succeeds after the backup, and again after the restore of state and warehouse. */
+  private void repeatJobAfterRestore(boolean hasRestCatalog, String viewSql) throws Exception {
+    startCluster(hasRestCatalog);
+    // The backup lacks the directory of e, and the restore omits that of the REST table t.
+    Map<String, String> tables = Map.of("e", Uris.convertToUri(directory.resolve("external")));
+    fixture.waitForSuccess(submitJob("CREATE TABLE e AS SELECT 1 AS id", tables));
+    String name = hasRestCatalog ? "t" : "e";
+    fixture.stopCluster();
+    fixture.startCoordinator();
+    JobStatus job = submitJob("INSERT INTO %s SELECT 2; %s".formatted(name, viewSql), tables);
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.startWorker();
+    fixture.waitForSuccess(job);
+
+    fixture.stopCluster();
+    if (hasRestCatalog) {
+      BackupFixture.emptyNamespace(catalog, RestCatalogServer.NAMESPACE);
+    }
+    fixture.restoreBackup(backupUri, Backup.STATE, Backup.WAREHOUSE);
+    fixture.startCluster();
+
+    fixture.waitForSuccess(job);
+    fixture.waitForSuccess(submitJob("SELECT assert_true(sum(id) = 3) FROM " + name, tables));
+  }
+
   private void startCluster(boolean hasRestCatalog) throws Exception {
     String tablesUri = Uris.convertToUri(directory.resolve("tables"));
     String stateUri = Uris.convertToUri(directory.resolve("state"));
@@ -196,6 +267,10 @@ class RestoredProgressTest {
     fixture.startCoordinator();
     fixture.startWorker(store);
     return rejection;
+  }
+
+  private JobStatus submitJob(String sql, Map<String, String> tables) {
+    return fixture.getService().submitJob(new JobRequest(sql, tables, null));
   }
 
   private JobStatus waitForJob(JobStatus job) {
