@@ -5,5 +5,5 @@
 - **Cause.** The kept transaction had `catalog.json`, which tells the job of a restored state that its catalog update is complete.
 - **Fix.** A restore of the warehouse at its original location deletes that marker for each job that is pending in the backup and changes this warehouse, unless the backup has the marker.
 - **Cost.** One more replay of the backup's log, and one HEAD for each such job.
-- **Limit.** If the restore cannot delete a marker, it warns and continues. A repeated swap fails with HTTP 409 if the catalog still has the placeholder of its first run (a known issue).
+- **Limit.** If the restore cannot delete a marker, it warns and continues.
 - **Test.** `RestoredProgressTest.jobRepeatsItsCatalogUpdateIfItsTransactionIsKept`.

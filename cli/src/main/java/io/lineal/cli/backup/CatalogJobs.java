@@ -11,7 +11,6 @@ import io.lineal.scheduler.state.DurableJob;
 import io.lineal.storage.Store;
 import io.lineal.table.TableDefinition;
 import io.lineal.table.iceberg.TableLocations;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -42,24 +41,28 @@ final class CatalogJobs {
     }
   }
 
+  /** Returns the pending jobs that change {@code warehouse}. */
+  List<JobSubmission> listChangingJobs(String warehouse) {
+    String resolvedWarehouse = resolveWarehouse(warehouse);
+    try {
+      return OpenCommits.readRunningJobs(store, stateUri).stream()
+          .map(DurableJob::getSubmission)
+          .filter(job -> resolvedWarehouse.equals(findChangedWarehouse(job.attachment())))
+          .toList();
+    } catch (LinealException e) {
+      logKeptMarker(e);
+      return List.of();
+    }
+  }
+
   /**
    * A pending job's transaction can be in a directory that is not restored. Its marker would then
-   * claim the changes that the restore of {@code warehouse} removes.
+   * claim the changes that the restore of the warehouse removes.
    *
    * @param copiedUris the original URIs of the backup's files
    */
-  void deleteLaterMarkers(String warehouse, Set<String> copiedUris) {
-    Collection<DurableJob> jobs;
-    try {
-      jobs = OpenCommits.readRunningJobs(store, stateUri);
-    } catch (LinealException e) {
-      logKeptMarker(e);
-      return;
-    }
-    String resolvedWarehouse = resolveWarehouse(warehouse);
+  void deleteLaterMarkers(List<JobSubmission> jobs, Set<String> copiedUris) {
     jobs.stream()
-        .map(DurableJob::getSubmission)
-        .filter(job -> resolvedWarehouse.equals(findChangedWarehouse(job.attachment())))
         .flatMap(job -> Stream.ofNullable(job.listTransactionUris().lastEntry()))
         .map(transaction -> JobLayout.getCatalogMarkerUri(transaction.getValue()))
         .filter(uri -> !copiedUris.contains(uri))

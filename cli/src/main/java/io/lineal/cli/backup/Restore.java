@@ -6,6 +6,7 @@ import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.JsonEnvelope;
 import io.lineal.storage.MissingMounts;
 import io.lineal.storage.RestoreMarkers;
@@ -104,7 +105,7 @@ public final class Restore {
     List<String> markerUris = listMarkerUris(roots);
     markerUris.forEach(uri -> store.putObject(uri, List.of()));
     markUndoneJobs(roots);
-    deleteLaterCatalogMarkers(roots);
+    resetCatalogUpdates(roots);
     writeTargets(targets);
     if (catalog != null) {
       if (catalog.url().equals(roots.get(Backup.WAREHOUSE))) {
@@ -219,14 +220,23 @@ public final class Restore {
     }
   }
 
-  /** The state may be restored afterwards, so the jobs are those of its copy. */
-  private void deleteLaterCatalogMarkers(Map<String, String> roots) {
+  /** The state may be restored afterwards, so the pending jobs are those of its copy. */
+  private void resetCatalogUpdates(Map<String, String> roots) {
     String warehouse = roots.get(Backup.WAREHOUSE);
-    if (warehouse != null
-        && warehouse.equals(getRoots().get(Backup.WAREHOUSE))
-        && index.roots().containsKey(Backup.STATE)) {
-      new CatalogJobs(store, Uris.resolveUri(backupUri, Backup.STATE))
-          .deleteLaterMarkers(warehouse, listOriginalUris());
+    String stateUri = index.roots().get(Backup.STATE);
+    if (stateUri == null
+        || warehouse == null
+        || !warehouse.equals(getRoots().get(Backup.WAREHOUSE))) {
+      return;
+    }
+    CatalogJobs catalogJobs = new CatalogJobs(store, Uris.resolveUri(backupUri, Backup.STATE));
+    List<JobSubmission> jobs = catalogJobs.listChangingJobs(warehouse);
+    catalogJobs.deleteLaterMarkers(jobs, listOriginalUris());
+    // A kept state does not repeat a job that has ended, whose delayed requests must stay fenced.
+    CatalogImage catalog = index.catalog();
+    if (catalog != null && (roots.containsKey(Backup.STATE) || Backup.isEmpty(store, stateUri))) {
+      catalog.releaseTransitNames(
+          openCatalog(roots), jobs.stream().map(JobSubmission::jobId).toList());
     }
   }
 

@@ -105,6 +105,21 @@ public record CatalogImage(String url, List<NamespaceImage> namespaces) {
     }
   }
 
+  /**
+   * The jobs repeat their drops and renames with the same transit names, which their first run has
+   * fenced. Must precede {@link #restoreCatalog}, which reuses the names that they have freed.
+   */
+  public void releaseTransitNames(RestCatalogClient client, List<String> jobIds) {
+    List<String> prefixes = jobIds.stream().map(TransitName::formatPrefix).toList();
+    for (NamespaceImage image : namespaces) {
+      if (!prefixes.isEmpty() && client.loadNamespace(image.toNamespace()) != null) {
+        client
+            .openFreedNames(image.toNamespace())
+            .releaseTransitNames(name -> prefixes.stream().anyMatch(name::startsWith));
+      }
+    }
+  }
+
   /** Creates the namespaces, tables and views that the catalog lacks. */
   public void restoreCatalog(RestCatalogClient client) {
     for (NamespaceImage image : namespaces) {

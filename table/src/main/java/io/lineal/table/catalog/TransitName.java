@@ -55,7 +55,11 @@ final class TransitName {
   }
 
   static String formatName(ChangeContext context) {
-    return PREFIX + context.jobId().replace('-', '_') + "_" + context.changeIndex();
+    return formatPrefix(context.jobId()) + context.changeIndex();
+  }
+
+  static String formatPrefix(String jobId) {
+    return PREFIX + jobId.replace('-', '_') + "_";
   }
 
   static boolean matchesName(String name) {

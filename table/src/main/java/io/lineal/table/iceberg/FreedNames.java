@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -107,6 +108,25 @@ public record FreedNames(String namespaceUrl) {
   /** Deletes the placeholders and the properties that have expired. */
   public void deleteExpired() {
     deleteUnneeded(loadEntries());
+  }
+
+  /** Deletes the properties and the expiring placeholders of some transit names. */
+  public void releaseTransitNames(Predicate<String> isReleased) {
+    List<String> keys =
+        loadEntries().stream()
+            .map(Entry::transitName)
+            .filter(isReleased)
+            .map(name -> PROPERTY_PREFIX + name)
+            .toList();
+    if (!keys.isEmpty()) {
+      updateProperties(Map.of(), keys);
+    }
+    listNamesByKind(KINDS)
+        .forEach(
+            (kind, names) -> {
+              List<String> releasedNames = names.stream().filter(isReleased).toList();
+              deletePlaceholders(kind, releasedNames, Set.copyOf(releasedNames));
+            });
   }
 
   /** A namespace that has only placeholders needs none that {@code entries} can restore. */

@@ -83,24 +83,17 @@ class RestoredProgressTest {
   @ValueSource(booleans = {false, true})
   void jobRepeatsItsCatalogUpdateIfItsTransactionIsKept(boolean hasRestCatalog) throws Exception {
     repeatJobAfterRestore(
-        hasRestCatalog, "DROP VIEW candidate; ALTER VIEW live AS SELECT 'red' AS a");
+        hasRestCatalog, "DROP VIEW candidate; CREATE OR REPLACE VIEW live AS SELECT 'red' AS a");
 
     assertThat(fixture.queryRows("SELECT * FROM candidate")).isNull();
     assertThat(fixture.queryRows("SELECT * FROM live")).isEqualTo("[[red]]");
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "A job that is pending during a backup then [reuses a REST name](ddl.md#commits), as in a swap, and the state and the catalog are restored while its placeholder `_lineal_JOB_N` exists",
-      effect =
-          "The job fails after a part of its changes. Before the restore, remove these tables too, with another client of the catalog")
-  @ExpectedToFail(
-      value = "The repeated job has the same transit names",
-      withExceptions = AssertionError.class)
   void jobRepeatsASwapWhosePlaceholderIsKept() throws Exception {
     repeatJobAfterRestore(true, SWAP_SQL);
+
+    assertThat(fixture.queryRows(COLORS_SQL)).isEqualTo("[[green, blue]]");
   }
 
   @Test
