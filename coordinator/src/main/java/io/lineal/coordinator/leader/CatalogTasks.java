@@ -228,18 +228,37 @@ record CatalogTasks(
     return failures;
   }
 
-  private static Map<String, DeletedFiles> deleteExpiredFiles(
+  private Map<String, DeletedFiles> deleteExpiredFiles(
       Store jobStore, Command.UpdateCatalog command, Runnable progressListener) {
     Map<String, DeletedFiles> deletions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (TableTarget target : command.job().listTargets()) {
       if (getUpdate(command).expiredTableNames().stream()
           .anyMatch(target.name()::equalsIgnoreCase)) {
         deletions.computeIfAbsent(
-            target.name(),
-            _ -> new TableMaintenance(jobStore, target).deleteExpiredFiles(progressListener));
+            target.name(), _ -> deleteTableFiles(jobStore, command, target, progressListener));
       }
     }
     return deletions;
+  }
+
+  private DeletedFiles deleteTableFiles(
+      Store jobStore,
+      Command.UpdateCatalog command,
+      TableTarget target,
+      Runnable progressListener) {
+    try {
+      return new TableMaintenance(jobStore, target).deleteExpiredFiles(progressListener);
+    } catch (LinealException e) {
+      // An earlier attempt may have renamed the table, or a later job may have dropped it.
+      if (!isFirstAttempt
+          && e.getCode() == ErrorCode.TABLE_NOT_FOUND
+          && command.commits().stream()
+              .filter(commit -> commit.isTo(target))
+              .anyMatch(new IcebergCatalog(jobStore).loadTable(target)::isRemovedAfter)) {
+        return DeletedFiles.NONE;
+      }
+      throw e;
+    }
   }
 
   private List<DataFile> writeResult(

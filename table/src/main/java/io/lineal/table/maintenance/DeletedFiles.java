@@ -15,7 +15,7 @@ public record DeletedFiles(
     int manifestListCount,
     int statisticsCount,
     int totalCount) {
-  static final DeletedFiles NONE = new DeletedFiles(0, 0, 0, 0, 0, 0, 0);
+  public static final DeletedFiles NONE = new DeletedFiles(0, 0, 0, 0, 0, 0, 0);
 
   /** Returns the result row of {@code expire_snapshots}. */
   public List<@Nullable String> formatRow() {
