@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.testsupport.KnownIssue;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
@@ -99,6 +102,38 @@ class NestedExportTest {
     assertThat(fixture.readRows()).isEqualTo(expectedRows);
   }
 
+  /** The query of b publishes the export of the first run. */
+  @Test
+  void latePublicationIgnoresTheUncommittedFilesOfAPartition() {
+    fixture.killRun(
+        formatExport("", "replace", "first") + "; INSERT INTO b VALUES (4)", null, "/outcome.json");
+    fixture.killRun(formatExport("/day=2", "replace", "second"), null, "/_lineal-exporting/");
+    assertThat(readExport()).isEqualTo("old");
+
+    assertThat(fixture.readRows()).isEqualTo("a1 a2 b3 b4");
+
+    assertThat(readExport()).isEqualTo("first");
+  }
+
+  @Test
+  void latePublicationKeepsTheCommittedFilesOfAPartition() {
+    FaultyStore store = fixture.cluster.createStore();
+    store.denyWritesTo("/_started/");
+    for (String sql :
+        List.of(
+            formatExport("", "replace", "first") + "; INSERT INTO b VALUES (4)",
+            formatExport("/day=2", "replace", "second") + "; INSERT INTO a VALUES (5)")) {
+      assertThat(fixture.runRequest(store, fixture.createRequest(sql, null)))
+          .isEqualTo("ACCESS_DENIED");
+      fixture.deleteDirectory("warehouse/_lineal");
+    }
+
+    assertThat(fixture.runScript("TABLE b", null)).isEqualTo("SUCCEEDED");
+    assertThat(fixture.runScript("TABLE a", null)).isEqualTo("SUCCEEDED");
+
+    assertThat(readExport()).isEqualTo("old second");
+  }
+
   /** The refused export has withdrawn its announcement, and a query publishes it later. */
   @Test
   void latePublicationPrecedesAnExportToItsPartition() {
@@ -134,6 +169,57 @@ class NestedExportTest {
     fixture.runScript(formatExport("", "replace", "second"), null);
 
     assertThatCode(() -> service.submitJob(request)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A job has published its [export](exports.md#nested-directories) to a partition directory, a failover or an outage delays its end, and an export to the parent replaces that partition meanwhile",
+      effect = "The job fails with `COMMIT_CONFLICT`. The directory has the parent's export")
+  @ExpectedToFail(
+      value = "The parent deletes the staging table, which has the marker of the publication",
+      withExceptions = AssertionError.class)
+  void resumedJobSucceedsAfterAParentHasReplacedItsExport() {
+    FaultyStore store = fixture.cluster.createStore();
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    store.setRequestListener(
+        uri -> {
+          if (uri.endsWith("/catalog.json") && !hasFailed.getAndSet(true)) {
+            fixture.runScript(formatExport("", "replace", "second"), null);
+            throw new LinealException(ErrorCode.STORE_UNAVAILABLE, "Simulated outage");
+          }
+        });
+    JobRequest request = fixture.createRequest(formatExport("/day=2", "replace", "first"), null);
+
+    assertThat(fixture.runRequest(store, request)).isEqualTo("SUCCEEDED");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A run is killed between the decision and the publication of an overwrite, and the next job [exports](exports.md#nested-directories) to one of the replaced partitions",
+      effect = "That job publishes the overwrite, and fails with `COMMIT_CONFLICT`. Run it again")
+  @ExpectedToFail(
+      value = "The overwrite deletes the job's staged files",
+      withExceptions = AssertionError.class)
+  void partitionFollowsTheExportOfAKilledRun() {
+    fixture.killRun(formatExport("", "replace", "first"), null, "/outcome.json");
+
+    assertThat(fixture.runScript(formatExport("/day=2", "replace", "second"), null))
+        .isEqualTo("SUCCEEDED");
+  }
+
+  @Test
+  void repeatedPartitionFollowsTheExportOfAKilledRun() {
+    fixture.killRun(formatExport("", "replace", "first"), null, "/outcome.json");
+    String sql = formatExport("/day=2", "replace", "second");
+    fixture.runScript(sql, null);
+
+    assertThat(fixture.runScript(sql, null)).isEqualTo("SUCCEEDED");
+
+    assertThat(readExport()).isEqualTo("first second");
   }
 
   /** Runs {@code secondSql} before the first request of {@code sql} to {@code uriPart}. */

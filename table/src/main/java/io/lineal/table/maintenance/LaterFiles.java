@@ -3,6 +3,7 @@ package io.lineal.table.maintenance;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ExportFormat;
+import io.lineal.core.table.Volume;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
@@ -59,6 +60,7 @@ final class LaterFiles {
     Predicate<Store.ObjectInfo> isLost =
         object ->
             isReplaced.test(object.uri().substring(destination.uri().length() + 1))
+                && !isStagedFile(object.uri())
                 && !isPublisherFile(object.uri());
     var record = export.openReplaceableFiles(destination);
     Store.ObjectInfo laterFile =
@@ -70,6 +72,13 @@ final class LaterFiles {
           "The export to %s would delete %s, which was written after its decision. Move that file, or delete %s to discard the export"
               .formatted(destination.uri(), laterFile.uri(), destination.getStagingUri()));
     }
+  }
+
+  /** A partition's export has nothing to lose until its staging table has a new version. */
+  private static boolean isStagedFile(String uri) {
+    return Uris.getFileName(uri).equals(Volume.IDENTITY_FILE_NAME)
+        || (!ExportDirectory.listStagingAndDestination(uri).isEmpty()
+            && !uri.endsWith(".metadata.json"));
   }
 
   /** Without a record, only the stores' clocks order a file and the decision. */
