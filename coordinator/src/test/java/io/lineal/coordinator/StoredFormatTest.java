@@ -56,7 +56,7 @@ class StoredFormatTest {
   @TempDir Path scratchDirectory;
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 3", "0.2.0, 3", "ac5a70b3, 3", "0.3.0, 3", "0.4.0, 4"})
+  @CsvSource({"0.1.0, 3", "0.2.0, 3", "ac5a70b3, 3", "0.3.0, 3", "0.4.0, 4", "0.4.1, 5"})
   void resumesFromTheObjectsOfARelease(String version, int jobCount) throws Exception {
     assertResumes(
         loadSample(MODULE.resolve("src/test/resources/stored-formats").resolve(version)), jobCount);

@@ -47,7 +47,7 @@ class StoredBackupTest {
   @AutoClose final Stores store = Stores.create();
 
   @ParameterizedTest
-  @ValueSource(strings = "0.4.0")
+  @ValueSource(strings = {"0.4.0", "0.4.1"})
   void restoresTheBackupOfARelease(String version) throws IOException {
     assertRestores(MODULE.resolve("src/test/resources/stored-formats").resolve(version));
   }

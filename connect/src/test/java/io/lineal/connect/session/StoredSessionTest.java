@@ -44,7 +44,7 @@ class StoredSessionTest {
   @AutoClose final Stores store = Stores.create();
 
   @ParameterizedTest
-  @ValueSource(strings = "0.4.0")
+  @ValueSource(strings = {"0.4.0", "0.4.1"})
   void opensTheRecordOfARelease(String version) {
     assertOpens(MODULE.resolve("src/test/resources/stored-formats").resolve(version));
   }
