@@ -125,7 +125,7 @@ class RandomScriptTest extends CatalogFixture {
 
   /**
    * Returns the statements that the script may have, and that have succeeded as separate jobs. They
-   * end before one that fails both alone and in the script.
+   * end before one that fails both alone and in the script, unless that is the first.
    */
   private List<String> runStatements(ScriptGenerator generator, Copy separate, Copy combined) {
     List<String> script = new ArrayList<>();
@@ -159,10 +159,13 @@ class RandomScriptTest extends CatalogFixture {
           }
           // Only a commit checks a cherry-pick, or an operation after a procedure's snapshot.
           String failing =
-              new Copy(namespace + "_failing").bindScript(Lists.concat(script, addition));
+              new Copy(namespace + "_failing" + i).bindScript(Lists.concat(script, addition));
           assertThat(findError(() -> warehouse.runJob(failing)))
               .as("%s ends with a statement that fails alone: %s", failing, error)
               .isNotNull();
+          if (script.isEmpty()) {
+            continue;
+          }
           return script;
         }
       }
