@@ -212,6 +212,32 @@ class NestedExportTest {
   }
 
   @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "An atomic export replaces a local directory while a job that [exports](exports.md#nested-directories) to one of its partitions has not started its commit",
+      effect =
+          "That job reports an unmounted directory instead of `COMMIT_CONFLICT`, and can end with `OUTCOME_UNKNOWN`. The directory has the parent's export")
+  @ExpectedToFail(
+      value = "The exchange removes the directory's identity file",
+      withExceptions = AssertionError.class)
+  void partitionConflictsWithTheExchangeOfItsParent() {
+    FaultyStore store = fixture.cluster.createStore();
+    AtomicBoolean hasRun = new AtomicBoolean();
+    store.setRequestListener(
+        uri -> {
+          if (uri.endsWith("/record.json") && !hasRun.getAndSet(true)) {
+            String sql =
+                formatExport("", "replace", "second").replace("atomic false", "atomic true");
+            fixture.runScript(sql, null);
+          }
+        });
+    JobRequest request = fixture.createRequest(formatExport("/day=2", "replace", "first"), null);
+
+    assertThat(fixture.runRequest(store, request)).isIn("SUCCEEDED", "COMMIT_CONFLICT");
+  }
+
+  @Test
   void repeatedPartitionFollowsTheExportOfAKilledRun() {
     fixture.killRun(formatExport("", "replace", "first"), null, "/outcome.json");
     String sql = formatExport("/day=2", "replace", "second");
