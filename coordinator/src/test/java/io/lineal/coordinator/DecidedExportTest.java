@@ -317,9 +317,9 @@ class DecidedExportTest {
    */
   private String crashLeader(String uriPart) throws InterruptedException {
     Coordinator leader = cluster.startLeader(store);
-    cluster.startWorker(cluster.createStore(), leader);
     store.crashAfterWriteTo(uriPart);
     String jobId = leader.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
+    cluster.startWorker(cluster.createStore(), leader);
     TestCluster.waitUntil("the leader crashes", store::hasCrashed);
     leader.close();
     return jobId;

@@ -81,8 +81,8 @@ class FailoverTest {
   @Test
   void nextLeaderResolvesACommitWhoseOutcomeWasNotLogged() throws InterruptedException {
     leaderStore.crashAfterWriteTo("v1.metadata.json");
-    cluster.startWorker(cluster.createStore(), leader);
     String jobId = leader.getJobService().submitJob(createRequest(WRITE_SQL)).jobId();
+    cluster.startWorker(cluster.createStore(), leader);
     waitUntil("the leader crashes", leaderStore::hasCrashed);
     leader.close();
 

@@ -2,11 +2,13 @@ package io.lineal.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,7 +119,12 @@ class RestoredCatalogUpdateTest {
       throws InterruptedException {
     Coordinator first = fixture.cluster.startLeader(store);
     fixture.cluster.startWorker(fixture.cluster.createStore(), first);
-    String jobId = first.getJobService().submitJob(fixture.createRequest(sql, null)).jobId();
+    try {
+      first.getJobService().submitJob(fixture.createRequest(sql, null));
+    } catch (LinealException e) {
+      // A job without tasks can reach the crash before its submit has returned.
+      assertThat(store.hasCrashed()).as("Failure without a crash: " + e).isTrue();
+    }
     TestCluster.waitUntil("the leader has crashed", store::hasCrashed);
     first.close();
     if (isRestored) {
@@ -129,6 +136,7 @@ class RestoredCatalogUpdateTest {
     fixture.cluster.startWorker(fixture.cluster.createStore(), second);
     JobService service = second.getJobService();
 
+    String jobId = Iterables.getOnlyElement(service.listJobs(10, null)).jobId();
     JobStatus status = service.waitForJob(jobId, TestCluster.TIMEOUT);
     String listingId =
         service.submitJob(fixture.createRequest(listingSql + " LIKE 'v'", null)).jobId();
