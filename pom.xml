@@ -15,27 +15,28 @@
   </licenses>
 
   <modules>
-    <module>connect-protocol</module>
-    <module>test-support</module>
+    <module>frontend/connect-protocol</module>
+    <module>testing/support</module>
     <module>core</module>
-    <module>fixtures</module>
-    <module>storage</module>
-    <module>transaction</module>
-    <module>functions</module>
-    <module>format</module>
-    <module>table</module>
-    <module>shuffle</module>
-    <module>execution</module>
-    <module>scheduler</module>
-    <module>planner</module>
-    <module>protocol</module>
-    <module>client</module>
-    <module>worker</module>
-    <module>coordinator</module>
-    <module>connect</module>
-    <module>cli</module>
-    <module>simulator</module>
-    <module>testing</module>
+    <module>testing/fixtures</module>
+    <module>data/storage</module>
+    <module>data/transaction</module>
+    <module>sql/functions</module>
+    <module>data/format</module>
+    <module>data/table</module>
+    <module>cluster/shuffle</module>
+    <module>sql/execution</module>
+    <module>cluster/scheduler</module>
+    <module>sql/planner</module>
+    <module>cluster/rpc</module>
+    <module>frontend/client</module>
+    <module>cluster/worker</module>
+    <module>cluster/coordinator</module>
+    <module>frontend/connect</module>
+    <module>cluster/backup</module>
+    <module>frontend/cli</module>
+    <module>testing/simulator</module>
+    <module>testing/system</module>
     <module>benchmarks</module>
   </modules>
 

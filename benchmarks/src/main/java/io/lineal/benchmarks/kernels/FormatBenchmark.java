@@ -2,9 +2,9 @@ package io.lineal.benchmarks.kernels;
 
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
-import io.lineal.core.table.DataFile;
-import io.lineal.core.table.FileFormat;
-import io.lineal.core.table.InputFile;
+import io.lineal.core.file.DataFile;
+import io.lineal.core.file.FileFormat;
+import io.lineal.core.file.InputFile;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.MemoryBudget;

@@ -9,7 +9,7 @@ import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskRange;
-import io.lineal.protocol.TransportSecurity;
+import io.lineal.rpc.TransportSecurity;
 import io.lineal.shuffle.format.memory.BlockPool;
 import io.lineal.shuffle.format.write.SegmentWriter;
 import io.lineal.shuffle.format.write.ShuffleOutput;

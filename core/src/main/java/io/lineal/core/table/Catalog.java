@@ -2,6 +2,8 @@ package io.lineal.core.table;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.file.InputFile;
+import io.lineal.core.file.SchemaGuesses;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;

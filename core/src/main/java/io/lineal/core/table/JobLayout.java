@@ -145,7 +145,7 @@ public final class JobLayout {
     return rootUri + RESULTS + "/" + checkJobId(jobId);
   }
 
-  /** Returns the directory of the job's {@link SplitManifest}s. */
+  /** Returns the directory of the job's {@code SplitManifest}s. */
   public static String getSplitDirectory(String rootUri, String jobId) {
     return rootUri + SPLITS + "/" + checkJobId(jobId);
   }

@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import io.lineal.core.file.ExportFormat;
 import io.lineal.core.type.Field;
 import java.util.List;
 import java.util.Map;

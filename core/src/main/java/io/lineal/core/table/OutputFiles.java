@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import io.lineal.core.file.DataFile;
 import java.util.List;
 
 /**

@@ -1,5 +1,7 @@
 package io.lineal.core.table;
 
+import io.lineal.core.file.ExportFormat;
+import io.lineal.core.file.FileOptions;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.util.ArrayList;

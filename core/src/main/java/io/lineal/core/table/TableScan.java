@@ -1,5 +1,11 @@
 package io.lineal.core.table;
 
+import io.lineal.core.file.CsvLayout;
+import io.lineal.core.file.FileFormat;
+import io.lineal.core.file.FileList;
+import io.lineal.core.file.InputFile;
+import io.lineal.core.file.ScanDeletes;
+import io.lineal.core.file.SplitSource;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -113,7 +119,7 @@ public record TableScan(
         null);
   }
 
-  /** Returns the files of a scan that is being planned, and so has no {@link SplitManifest} yet. */
+  /** Returns the files of a scan that is being planned, and so has no {@code SplitManifest} yet. */
   public FileList getFileList() {
     if (splits instanceof FileList files) {
       return files;

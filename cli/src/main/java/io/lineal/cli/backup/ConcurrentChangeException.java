@@ -1,8 +1,0 @@
-package io.lineal.cli.backup;
-
-/** Ends one attempt of a backup, which can no longer obtain a part of its cut. */
-final class ConcurrentChangeException extends RuntimeException {
-  ConcurrentChangeException(String uri, String change) {
-    super(uri + " " + change);
-  }
-}

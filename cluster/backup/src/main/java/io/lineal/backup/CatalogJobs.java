@@ -1,0 +1,98 @@
+package io.lineal.backup;
+
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.coordinator.history.RestoredJobs;
+import io.lineal.coordinator.standalone.OpenCommits;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.state.DurableJob;
+import io.lineal.storage.Store;
+import io.lineal.table.location.TableDefinition;
+import io.lineal.table.location.TableLocations;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the pending catalog changes of a state that is restored with only some other parts. */
+final class CatalogJobs {
+  private final Store store;
+  private final String stateUri;
+  private final RestoredJobs restoredJobs;
+
+  CatalogJobs(Store store, String stateUri) {
+    this.store = store;
+    this.stateUri = stateUri;
+    this.restoredJobs = new RestoredJobs(store, new StateLayout(stateUri));
+  }
+
+  /** A directory, or a job's last transaction, shows by itself whether the changes have applied. */
+  void markPendingJobs() {
+    for (DurableJob job : OpenCommits.readRunningJobs(store, stateUri)) {
+      JobSubmission submission = job.getSubmission();
+      String warehouse = findChangedWarehouse(submission.attachment());
+      if (warehouse != null
+          && TableDefinition.isCatalogUrl(warehouse)
+          && submission.listTransactionUris().isEmpty()) {
+        restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE);
+      }
+    }
+  }
+
+  /** Returns the pending jobs that change {@code warehouse}. */
+  List<JobSubmission> listChangingJobs(String warehouse) {
+    String resolvedWarehouse = resolveWarehouse(warehouse);
+    try {
+      return OpenCommits.readRunningJobs(store, stateUri).stream()
+          .map(DurableJob::getSubmission)
+          .filter(job -> resolvedWarehouse.equals(findChangedWarehouse(job.attachment())))
+          .toList();
+    } catch (LinealException e) {
+      logKeptMarker(e);
+      return List.of();
+    }
+  }
+
+  /**
+   * A pending job's transaction can be in a directory that is not restored. Its marker would then
+   * claim the changes that the restore of the warehouse removes.
+   *
+   * @param copiedUris the original URIs of the backup's files
+   */
+  void deleteLaterMarkers(List<JobSubmission> jobs, Set<String> copiedUris) {
+    jobs.stream()
+        .flatMap(job -> Stream.ofNullable(job.listTransactionUris().lastEntry()))
+        .map(transaction -> JobLayout.getCatalogMarkerUri(transaction.getValue()))
+        .filter(uri -> !copiedUris.contains(uri))
+        .forEach(this::deleteMarker);
+  }
+
+  private void deleteMarker(String uri) {
+    try {
+      if (store.findObject(uri) != null) {
+        store.deleteObjects(List.of(uri));
+      }
+    } catch (LinealException e) {
+      logKeptMarker(e);
+    }
+  }
+
+  /** A damaged log or an unreachable table must not prevent the restore of the warehouse. */
+  private static void logKeptMarker(LinealException failure) {
+    System.getLogger(CatalogJobs.class.getName())
+        .log(
+            System.Logger.Level.WARNING,
+            "A pending job may omit its changes of the catalog: " + failure.getMessage());
+  }
+
+  static @Nullable String findChangedWarehouse(String attachment) {
+    JobAttachment.ViewChanges changes = JobAttachment.decodeText(attachment).viewChanges();
+    return changes == null ? null : resolveWarehouse(changes.warehouse());
+  }
+
+  static String resolveWarehouse(String warehouse) {
+    return TableLocations.resolveLinks(TableDefinition.parseDefinition(warehouse).path());
+  }
+}

@@ -1,0 +1,2 @@
+/** Backups and restores of a cluster's state and tables. */
+package io.lineal.backup;

@@ -1,0 +1,228 @@
+package io.lineal.coordinator.cleanup;
+
+import com.google.common.cache.CacheBuilder;
+import io.lineal.client.JobState;
+import io.lineal.coordinator.commit.CommitTimeouts;
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.coordinator.history.JobAttachment;
+import io.lineal.coordinator.history.JobHistory;
+import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.log.OriginalState;
+import io.lineal.coordinator.metrics.CoordinatorMetrics;
+import io.lineal.coordinator.term.JobLogger;
+import io.lineal.coordinator.term.LeaderContext;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.Volume;
+import io.lineal.scheduler.api.Command;
+import io.lineal.scheduler.api.EndedJob;
+import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.storage.BackgroundRequest;
+import io.lineal.storage.MountedStore;
+import io.lineal.storage.ObjectPlacement;
+import io.lineal.storage.Store;
+import io.lineal.storage.Volumes;
+import io.lineal.table.catalog.rest.VendedCredentials;
+import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.export.ExportPublisher;
+import io.lineal.table.export.NestedExports;
+import io.lineal.table.export.ReplaceableFiles;
+import io.lineal.table.maintenance.DecidedExports;
+import io.lineal.table.maintenance.JobCleaner;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/** Makes one cleanup pass over an ended job. */
+public final class CleanupTasks {
+  private static final int MAX_SUBMITTED_JOB_COUNT = 10_000;
+  private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Store store;
+  private final CommitTimeouts timeouts;
+  private final OriginalState originalState;
+  private final JobHistory history;
+  private final CoordinatorMetrics metrics;
+
+  /** The jobs that this leader has led since their submit. Losing one is safe. */
+  private final Set<String> submittedJobIds =
+      Collections.newSetFromMap(
+          CacheBuilder.newBuilder()
+              .maximumSize(MAX_SUBMITTED_JOB_COUNT)
+              .<String, Boolean>build()
+              .asMap());
+
+  public CleanupTasks(LeaderContext context) {
+    this(context.store(), context.layout(), context.metrics(), new CommitTimeouts());
+  }
+
+  public CleanupTasks(
+      Store store, StateLayout layout, CoordinatorMetrics metrics, CommitTimeouts timeouts) {
+    this.store = store;
+    this.timeouts = timeouts;
+    this.originalState = new OriginalState(store, layout.rootUri());
+    this.history = new JobHistory(store, layout);
+    this.metrics = metrics;
+  }
+
+  /** Called before the job is logged. */
+  public void addSubmittedJob(String jobId) {
+    submittedJobIds.add(jobId);
+  }
+
+  public boolean isSubmittedJob(String jobId) {
+    return submittedJobIds.contains(jobId);
+  }
+
+  /**
+   * Shows a cancellation to a restore of only the state. Returns false if the job's table has not
+   * answered in time, which must not prevent the cancellation; cleanup then deletes the marker.
+   */
+  public boolean tryDeleteBackupMarker(JobSubmission job) {
+    String uri = job.findBackupMarkerUri();
+    if (uri == null) {
+      return false;
+    }
+    BackgroundRequest<Boolean> request =
+        BackgroundRequest.startOnPlatformThread(
+            "backup-marker",
+            () -> {
+              try {
+                originalState.checkInactive(job.attachment(), job.rootUri());
+                job.listTargets().forEach(VendedCredentials::registerTarget);
+                if (store.findObject(uri) != null) {
+                  store.deleteObjects(List.of(uri));
+                }
+                return true;
+              } catch (RuntimeException e) {
+                JobLogger.logFailure(job.jobId(), "deletion of the backup's marker", e);
+                return false;
+              }
+            });
+    return request.awaitEnd(MARKER_TIMEOUT) && request.awaitResult();
+  }
+
+  public Event finishJob(Command.CleanJob command) {
+    String jobId = command.job().status().jobId();
+    try {
+      String attachment = readAttachment(command.job());
+      originalState.checkInactive(attachment, command.job().rootUri());
+      boolean isPublished = tryPublishExports(command.job());
+      deleteJobFiles(command.job(), command.deleteResult(), false);
+      timeouts.removeJob(jobId);
+      return new Event.CleanupFinished(jobId, !repairExports(command.job()) && isPublished);
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(jobId, "cleanup", e);
+      return new Event.CleanupFinished(jobId, false);
+    }
+  }
+
+  /** Publishes the exports that a failed job has committed. Returns false if one is outstanding. */
+  public boolean tryPublishExports(EndedJob job) {
+    List<TableTarget> exports = new DecidedExports(store).filterExports(job.targets());
+    try {
+      if (!exports.isEmpty()
+          && job.status().state() != JobState.SUCCEEDED
+          && !publishExports(job, exports)) {
+        return false;
+      }
+      // A delayed request can still commit the export of a job with an unknown outcome.
+      if (job.status().errorCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        for (TableTarget export : exports) {
+          ExportDirectory destination = new ExportDirectory(store, export.name());
+          new ReplaceableFiles(destination, job.status().jobId()).deleteRecord();
+          new NestedExports(destination, job.status().jobId()).deleteAnnouncement();
+        }
+      }
+      return true;
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(job.status().jobId(), "export", e);
+      return false;
+    }
+  }
+
+  private boolean publishExports(EndedJob job, List<TableTarget> exports) {
+    DecidedExports decidedExports = new DecidedExports(store);
+    // The log of a blocked transaction has only some of its commits.
+    if (job.status().errorCode() != ErrorCode.TRANSACTION_BLOCKED
+        && job.commits().stream().anyMatch(commit -> commit.isTo(exports.getFirst()))) {
+      decidedExports.publishCommits(exports, job.commits(), job.transactionUris().getLast());
+      return true;
+    }
+    return job.transactionUris().stream().allMatch(decidedExports::publishTransaction);
+  }
+
+  /** Returns whether a delayed deletion of _SUCCESS can still arrive, which needs more passes. */
+  private boolean repairExports(EndedJob job) {
+    boolean needsRepetition = false;
+    for (TableTarget target : new DecidedExports(store).filterExports(job.targets())) {
+      needsRepetition |= new ExportPublisher(store, target).repairSuccess();
+    }
+    return needsRepetition;
+  }
+
+  public void deleteJobFiles(EndedJob job, boolean deleteResult, boolean areEarlierLeadersDead) {
+    String jobId = job.status().jobId();
+    boolean isOwnJob = submittedJobIds.contains(jobId);
+    List<String> directoryUris =
+        new ArrayList<>(JobLayout.listCheckpointDirectories(job.rootUri(), jobId));
+    if (isOwnJob) {
+      directoryUris.retainAll(List.copyOf(ObjectPlacement.selectDirectories(store, directoryUris)));
+    } else {
+      // An earlier release may have run the job, and used any of the directories.
+      directoryUris.add(JobLayout.getLegacyCheckpointDirectory(job.rootUri(), jobId));
+    }
+    if (deleteResult) {
+      directoryUris.add(JobLayout.getResultDirectory(job.rootUri(), jobId));
+    }
+    ErrorCode code = job.status().errorCode();
+    JobCleaner.LogState logState =
+        job.status().state() == JobState.SUCCEEDED
+            ? JobCleaner.LogState.SUCCEEDED
+            : isOwnJob && code != ErrorCode.OUTCOME_UNKNOWN && code != ErrorCode.TRANSACTION_BLOCKED
+                ? JobCleaner.LogState.UNINTERRUPTED
+                : JobCleaner.LogState.RESUMED;
+    JobCleaner.Job cleanedJob =
+        new JobCleaner.Job(
+            jobId,
+            job.targets(),
+            job.commits(),
+            job.transactionUris(),
+            logState,
+            isOwnJob || areEarlierLeadersDead);
+    // An empty mount point looks like a cleaned table.
+    List<Volume> volumes = listAwaitedVolumes(job);
+    JobCleaner cleaner = new JobCleaner(MountedStore.guardVolumes(store, volumes));
+    metrics.recordDeletedObjects(
+        JobCleaner.runSteps(
+            List.of(
+                () -> cleaner.cleanTables(cleanedJob),
+                () -> directoryUris.stream().mapToInt(cleaner::deleteDirectory).sum())));
+    volumes.forEach(new Volumes(store)::checkPresent);
+  }
+
+  /** Omits the volumes that have been deleted for longer than the timeout. */
+  private List<Volume> listAwaitedVolumes(EndedJob job) {
+    Volumes volumes = new Volumes(store);
+    return JobAttachment.decodeText(readAttachment(job)).volumes().stream()
+        .filter(
+            volume ->
+                volumes.isPresent(volume)
+                    || volumes.isUnmounted(volume)
+                    || !timeouts.recordFailure(job.status().jobId(), ErrorCode.TABLE_NOT_FOUND))
+        .toList();
+  }
+
+  /** Reads the attachment of an archived job from history, unless that object is damaged. */
+  private String readAttachment(EndedJob job) {
+    if (!job.attachment().isEmpty()) {
+      return job.attachment();
+    }
+    JobRecord record = history.findUndamagedJob(job.status().jobId());
+    return record == null ? "" : record.attachment();
+  }
+}

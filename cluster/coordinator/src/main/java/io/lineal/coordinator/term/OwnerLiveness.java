@@ -1,0 +1,93 @@
+package io.lineal.coordinator.term;
+
+import io.lineal.coordinator.common.CoordinatorConfig;
+import io.lineal.coordinator.common.RunLock;
+import io.lineal.coordinator.common.StateLayout;
+import io.lineal.core.error.LinealException;
+import io.lineal.storage.MountedStore;
+import io.lineal.storage.Store;
+import io.lineal.storage.StoreErrors;
+import io.lineal.storage.Uris;
+import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.table.maintenance.DecidedExports;
+import io.lineal.transaction.JobIdentity;
+import io.lineal.transaction.TransactionContext;
+import io.lineal.transaction.TransactionDirectory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Estimates whether the cluster or standalone run of another state directory is alive. */
+public final class OwnerLiveness {
+  private static final Duration MAX_RUN_HEARTBEAT_AGE = Duration.ofSeconds(45);
+  private static final Duration MAX_PRESENCE_AGE = Duration.ofSeconds(15);
+
+  /** As long as a writer waits for a live owner. */
+  private static final Duration MAX_CLUSTER_TRANSACTION_AGE = Duration.ofMinutes(5);
+
+  private OwnerLiveness() {}
+
+  /** Returns the context for one command of a process that runs no job itself. */
+  public static TransactionContext createContext(Store store) {
+    return createContext(
+        MountedStore.guardVolumes(store, List.of()), job -> isOwnerAlive(store, job));
+  }
+
+  public static TransactionContext createContext(
+      Store tableStore, Predicate<JobIdentity> isOwnerAlive) {
+    return new TransactionContext(
+        tableStore,
+        new IcebergCatalog(tableStore),
+        isOwnerAlive,
+        System::currentTimeMillis,
+        new DecidedExports(tableStore)::publishLoggingFailure);
+  }
+
+  /**
+   * A local state directory that is missing may be on another machine, so only the age of the job's
+   * last transaction tells about its owner.
+   */
+  public static boolean isOwnerAlive(Store store, JobIdentity job) {
+    String stateUri = job.stateUri();
+    int runIndex = stateUri.lastIndexOf(CoordinatorConfig.RUN_DIRECTORY);
+    // A run deletes its own directory when it ends.
+    String lastingUri = runIndex < 0 ? stateUri : stateUri.substring(0, runIndex);
+    if (!stateUri.startsWith(Uris.FILE_PREFIX)
+        || !Files.notExists(Uris.convertToPath(lastingUri))) {
+      return isAlive(store, stateUri);
+    }
+    long minTimeMillis =
+        System.currentTimeMillis()
+            - (runIndex < 0 ? MAX_CLUSTER_TRANSACTION_AGE : MAX_RUN_HEARTBEAT_AGE).toMillis();
+    return job.transactionUris().stream()
+        .map(uri -> new TransactionDirectory(store, uri).findRecord())
+        .anyMatch(record -> record != null && record.startTimeMillis() > minTimeMillis);
+  }
+
+  /** A run that is paused keeps its lock. One of another machine has only its heartbeat. */
+  public static boolean isAlive(Store store, String stateUri) {
+    Path lockPath = RunLock.getLockPath(stateUri);
+    if (Files.exists(lockPath)) {
+      try (RunLock lock = RunLock.tryLock(lockPath)) {
+        return lock == null;
+      }
+    }
+    StateLayout layout = new StateLayout(stateUri);
+    try {
+      Store.ObjectInfo heartbeat = store.findObject(layout.getHeartbeatUri());
+      return heartbeat != null
+          ? isRecent(heartbeat, MAX_RUN_HEARTBEAT_AGE)
+          : store.listObjects(layout.getPresenceDirectory()).stream()
+              .anyMatch(presence -> isRecent(presence, MAX_PRESENCE_AGE));
+    } catch (LinealException e) {
+      // The state is private to another user, or is in a store that this process cannot reach.
+      return !StoreErrors.isMissingBucket(e);
+    }
+  }
+
+  private static boolean isRecent(Store.ObjectInfo object, Duration maxAge) {
+    return System.currentTimeMillis() - object.modifiedTimeMillis() < maxAge.toMillis();
+  }
+}

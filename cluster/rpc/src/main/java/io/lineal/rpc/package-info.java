@@ -1,0 +1,2 @@
+/** Authenticated connections between processes. */
+package io.lineal.rpc;

@@ -1,0 +1,160 @@
+package io.lineal.worker;
+
+import io.lineal.core.file.SplitManifest;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.task.TaskInput;
+import io.lineal.core.task.TaskRange;
+import io.lineal.format.FileScans;
+import io.lineal.format.scan.ScanMemory;
+import io.lineal.format.splits.SplitCursor;
+import io.lineal.format.splits.SplitReader;
+import io.lineal.shuffle.api.Exchange;
+import io.lineal.storage.RangeReader;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.cache.InputCache;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Where the scans of one job get their bytes. A remote table that a lookup reads again passes
+ * through a cache on the worker's disk.
+ */
+final class TableReaders implements AutoCloseable {
+  private static final Duration EVICTION_INTERVAL = Duration.ofMillis(100);
+
+  /** Several times what a disk can write between two evictions. */
+  private static final long MIN_FREE_BYTES = 2L << 30;
+
+  /** The leader treats a disk as nearly full when less than an eighth of its segments is free. */
+  private static final int SEGMENT_RESERVE_DIVISOR = 4;
+
+  /** The page cache holds about this fraction of the heap's size, whatever the disk's speed. */
+  private static final int PAGE_CACHE_HEAP_DIVISOR = 4;
+
+  private final Store store;
+  private final SplitReader splitReader;
+  private final InputCache cache;
+  private final RangeReader firstReader;
+  private final RangeReader lookupReader;
+  private final LookupPrefetcher prefetcher;
+  private final Set<String> cachedLocations = new HashSet<>();
+
+  /** The cached locations in which a lookup reads a column of the first scan again. */
+  private final Set<String> rereadLocations = new HashSet<>();
+
+  private final CountDownLatch closeSignal = new CountDownLatch(1);
+
+  TableReaders(JobPlan plan, String splitDirectoryUri, WorkerResources resources) {
+    store = resources.store();
+    splitReader = new SplitReader(store, splitDirectoryUri);
+    cache = new InputCache(store, new DataDisk(resources.exchange()), System::nanoTime);
+    prefetcher =
+        new LookupPrefetcher(
+            plan,
+            cache,
+            this::openSplits,
+            resources.cpuClock()::hasRunningBatch,
+            resources.exchange()::sumSegmentBytes,
+            Runtime.getRuntime().maxMemory()
+                / PAGE_CACHE_HEAP_DIVISOR
+                // The first batch of each slot has half of the slot's share.
+                / (2L * resources.memory().getSlotCount()),
+            task -> Thread.ofPlatform().name("lookup-prefetch").daemon().start(task));
+    firstReader = cache::readAndKeepRange;
+    lookupReader = cache::readRange;
+    plan.stages().forEach(stage -> addCachedLocations(stage.root()));
+    if (!cachedLocations.isEmpty()) {
+      Thread.ofPlatform().name("input-cache").daemon().start(this::evictUntilClosed);
+    }
+  }
+
+  TaskInput openScan(TableScan scan, int taskCount, TaskRange tasks, ScanMemory memory) {
+    return scan.splits() instanceof SplitManifest manifest
+        ? FileScans.open(
+            getReader(scan), scan, splitReader.openCursor(manifest), taskCount, tasks, memory)
+        : FileScans.open(getReader(scan), scan, taskCount, tasks, memory);
+  }
+
+  void recordBatch(StagePlan stage) {
+    prefetcher.recordBatch(stage);
+  }
+
+  void recordFinishedScan(StagePlan stage, TableScan scan, TaskRange tasks) {
+    if (isFirstScan(scan) && cachedLocations.contains(scan.location())) {
+      prefetcher.recordScan(stage, scan, tasks);
+    }
+  }
+
+  private SplitCursor openSplits(TableScan scan) {
+    return scan.splits() instanceof SplitManifest manifest
+        ? splitReader.openCursor(manifest)
+        : SplitCursor.openList(scan.getFileList());
+  }
+
+  private RangeReader getReader(TableScan scan) {
+    if (!cachedLocations.contains(scan.location())) {
+      return store;
+    }
+    return isFirstScan(scan) && rereadLocations.contains(scan.location())
+        ? firstReader
+        : lookupReader;
+  }
+
+  private static boolean isFirstScan(TableScan scan) {
+    return scan.hasRowIds() && !scan.isLookup();
+  }
+
+  /** Deletes the cache's files in the background. */
+  @Override
+  public void close() {
+    prefetcher.close();
+    closeSignal.countDown();
+  }
+
+  private void addCachedLocations(PlanNode node) {
+    if (node instanceof PlanNode.Scan(TableScan scan, var _)
+        && scan.isLookup()
+        && !scan.location().startsWith(Uris.FILE_PREFIX)) {
+      cachedLocations.add(scan.location());
+      if (!Collections.disjoint(scan.columns(), Objects.requireNonNull(scan.pairedColumns()))) {
+        rereadLocations.add(scan.location());
+      }
+    }
+    node.getInputs().forEach(this::addCachedLocations);
+  }
+
+  private void evictUntilClosed() {
+    try (cache) {
+      while (!closeSignal.await(EVICTION_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+        cache.evictExcess();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private record DataDisk(Exchange exchange) implements InputCache.Disk {
+    @Override
+    public Path allocatePath() throws IOException {
+      return exchange.allocatePath(".input");
+    }
+
+    @Override
+    public long getSpareBytes() {
+      return exchange.getDirectory().toFile().getUsableSpace()
+          - MIN_FREE_BYTES
+          - exchange.sumSegmentBytes() / SEGMENT_RESERVE_DIVISOR;
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package io.lineal.table.catalog.rest;
+
+import com.google.common.collect.Maps;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.PropertyChange;
+import io.lineal.storage.MemoryStore;
+import io.lineal.table.catalog.CatalogNames;
+import io.lineal.table.catalog.ChangeContext;
+import io.lineal.table.catalog.IcebergViews;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewMetadataParser;
+
+/**
+ * What a backup keeps of a REST catalog. Two equal images show that it did not change in between.
+ *
+ * @param url as in {@code --warehouse}
+ * @param namespaces each one after its parent
+ */
+public record CatalogImage(String url, List<NamespaceImage> namespaces) {
+  /**
+   * @param metadataLocations the current metadata file of each table, by its name
+   * @param views the JSON of each view's metadata, by its name
+   */
+  public record NamespaceImage(
+      List<String> levels,
+      Map<String, String> properties,
+      Map<String, String> metadataLocations,
+      Map<String, String> views) {
+    Namespace toNamespace() {
+      return Namespace.of(levels.toArray(String[]::new));
+    }
+  }
+
+  public record Loaded(CatalogImage image, Map<String, TableMetadata> tablesByName) {}
+
+  public static Loaded loadCatalog(String url, RestCatalogClient client) {
+    Loaded loaded = new Loaded(new CatalogImage(url, new ArrayList<>()), new LinkedHashMap<>());
+    addChildren(client, Namespace.empty(), loaded);
+    return loaded;
+  }
+
+  /** Refuses a catalog that has another version of one of these tables or views. */
+  public void checkNamesAreFree(RestCatalogClient client) {
+    for (NamespaceImage namespace : namespaces) {
+      namespace
+          .metadataLocations()
+          .forEach(
+              (name, location) -> {
+                TableIdentifier identifier = TableIdentifier.of(namespace.toNamespace(), name);
+                TableMetadata table = client.openTable(identifier).loadMetadata();
+                if (table != null && !location.equals(table.metadataFileLocation())) {
+                  throw createRefusal(identifier);
+                }
+              });
+      namespace
+          .views()
+          .forEach(
+              (name, json) -> {
+                TableIdentifier identifier = TableIdentifier.of(namespace.toNamespace(), name);
+                ViewMetadata view = client.loadView(identifier);
+                if (view != null
+                    && !view.currentVersion()
+                        .representations()
+                        .equals(
+                            ViewMetadataParser.fromJson(json).currentVersion().representations())) {
+                  throw createRefusal(identifier);
+                }
+              });
+    }
+  }
+
+  /** Gives the namespaces the properties of this image, and drops the empty ones that it lacks. */
+  public void revertNamespaces(RestCatalogClient client) {
+    revertChildren(
+        client, Namespace.empty(), Maps.uniqueIndex(namespaces, NamespaceImage::toNamespace));
+  }
+
+  private static void revertChildren(
+      RestCatalogClient client, Namespace parent, Map<Namespace, NamespaceImage> images) {
+    for (String level : client.listNamespaces(parent)) {
+      Namespace namespace = CatalogNames.appendLevel(parent, level);
+      Map<String, String> properties = client.loadNamespace(namespace);
+      if (properties == null) {
+        continue;
+      }
+      revertChildren(client, namespace, images);
+      NamespaceImage image = images.get(namespace);
+      if (image != null) {
+        client.updateNamespace(
+            namespace,
+            PropertyChange.compareProperties(properties, image.properties()),
+            true,
+            createContext());
+      } else if (client.listNamespaces(namespace).isEmpty()
+          && client.listTables(namespace).isEmpty()
+          && client.listViews(namespace).isEmpty()) {
+        client.dropNamespace(namespace, createContext());
+      }
+    }
+  }
+
+  /**
+   * The jobs repeat their drops and renames with the same transit names, which their first run has
+   * fenced. Must precede {@link #restoreCatalog}, which reuses the names that they have freed.
+   */
+  public void releaseTransitNames(RestCatalogClient client, List<String> jobIds) {
+    List<String> prefixes = jobIds.stream().map(TransitName::formatPrefix).toList();
+    for (NamespaceImage image : namespaces) {
+      if (!prefixes.isEmpty() && client.loadNamespace(image.toNamespace()) != null) {
+        client
+            .openFreedNames(image.toNamespace())
+            .releaseTransitNames(name -> prefixes.stream().anyMatch(name::startsWith));
+      }
+    }
+  }
+
+  /** Creates the namespaces, tables and views that the catalog lacks. */
+  public void restoreCatalog(RestCatalogClient client) {
+    for (NamespaceImage image : namespaces) {
+      Namespace namespace = image.toNamespace();
+      if (client.loadNamespace(namespace) == null) {
+        client.createNamespace(namespace, image.properties(), createContext());
+      }
+      image
+          .metadataLocations()
+          .forEach(
+              (name, location) -> {
+                TableIdentifier identifier = TableIdentifier.of(namespace, name);
+                if (client.openTable(identifier).loadMetadata() == null) {
+                  client.registerTable(identifier, location);
+                }
+              });
+      image
+          .views()
+          .forEach(
+              (name, json) -> {
+                TableIdentifier identifier = TableIdentifier.of(namespace, name);
+                if (client.loadView(identifier) == null) {
+                  client.commitView(
+                      identifier,
+                      null,
+                      IcebergViews.createRestoredView(ViewMetadataParser.fromJson(json)),
+                      createContext());
+                }
+              });
+    }
+  }
+
+  private static void addChildren(RestCatalogClient client, Namespace parent, Loaded loaded) {
+    for (String level : client.listNamespaces(parent).stream().sorted().toList()) {
+      Namespace namespace = CatalogNames.appendLevel(parent, level);
+      Map<String, String> properties = client.loadNamespace(namespace);
+      if (properties == null) {
+        continue;
+      }
+      Map<String, String> locations = new LinkedHashMap<>();
+      for (String name : client.listTables(namespace)) {
+        TableIdentifier identifier = TableIdentifier.of(namespace, name);
+        TableMetadata table = client.openTable(identifier).loadMetadata();
+        if (table != null) {
+          locations.put(name, table.metadataFileLocation());
+          loaded.tablesByName().put(identifier.toString(), table);
+        }
+      }
+      Map<String, String> views = new LinkedHashMap<>();
+      for (String name : client.listViews(namespace)) {
+        ViewMetadata view = client.loadView(TableIdentifier.of(namespace, name));
+        if (view != null) {
+          views.put(name, ViewMetadataParser.toJson(view));
+        }
+      }
+      loaded
+          .image()
+          .namespaces()
+          .add(new NamespaceImage(List.of(namespace.levels()), properties, locations, views));
+      addChildren(client, namespace, loaded);
+    }
+  }
+
+  /** A restore has no successor that would need the records of its requests. */
+  private static ChangeContext createContext() {
+    return new ChangeContext(
+        new MemoryStore(), "s3://restore/requests", UUID.randomUUID().toString(), 0, () -> {});
+  }
+
+  private static LinealException createRefusal(TableIdentifier identifier) {
+    return new LinealException(
+        ErrorCode.INVALID_ARGUMENT,
+        "The catalog has another version of %s than the backup; remove it from the catalog"
+            .formatted(identifier));
+  }
+}

@@ -1,0 +1,108 @@
+package io.lineal.table.catalog.rest;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.transaction.CommitBlockedException;
+import io.lineal.transaction.CreationAttempts;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** Where the {@link CreationAttempts} of one job for one REST table are stored. */
+public final class CreationRecords implements CreationAttempts.Names {
+  private static final System.Logger LOGGER = System.getLogger(CreationRecords.class.getName());
+
+  private final Store store;
+  private final RestCatalog catalog;
+  private final String location;
+  private final @Nullable TableMetadata current;
+  private final String directoryUri;
+
+  /** {@code current} is the table that has the name, which another job may have located. */
+  public CreationRecords(
+      Store store,
+      RestCatalog catalog,
+      TableTarget target,
+      String jobId,
+      @Nullable TableMetadata current) {
+    this.store = store;
+    this.catalog = catalog;
+    this.location = target.location();
+    this.current = current;
+    // REST tables can share a location.
+    directoryUri =
+        JobLayout.getMetadataDirectory(target, jobId)
+            + "/_creation-"
+            + UUID.nameUUIDFromBytes(catalog.getAddress().getBytes(StandardCharsets.UTF_8));
+  }
+
+  public CreationAttempts openAttempts() {
+    return new CreationAttempts(store, directoryUri, this);
+  }
+
+  /** Throws if a delayed request could create {@code table} again once its name is free. */
+  public static void checkNameIsUnreserved(Store store, TableMetadata table) {
+    // The location of a table that Lineal has never written may be inaccessible.
+    if (table.properties().keySet().stream().noneMatch(key -> key.startsWith("lineal."))) {
+      return;
+    }
+    String uri = formatReservationUri(table.location());
+    if (store.findObject(uri) != null) {
+      throw new LinealException(
+          ErrorCode.TABLE_UNSUPPORTED,
+          "a request that creates the table was not answered, and would restore it. Once no request can be in flight, delete %s and repeat the statement"
+              .formatted(uri));
+    }
+  }
+
+  /** Drops the transit tables of an ended job, whose files are {@code jobUris}. */
+  public void dropTransitTables(Set<String> jobUris) {
+    try {
+      listNames(jobUris)
+          .filter(CreationAttempts::isTransitName)
+          .forEach(openAttempts()::revokeAttempt);
+    } catch (CommitBlockedException e) {
+      LOGGER.log(System.Logger.Level.WARNING, "Keeping a transit table: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Returns whether another attempt than the job's commit may have created a table, or still can.
+   */
+  public boolean hasOtherAttempt(Set<String> jobUris) {
+    return CreationAttempts.mayHaveAppliedTwice(listNames(jobUris))
+        || (listNames(jobUris).anyMatch(CreationAttempts::isDirectName)
+            && store.findObject(formatReservationUri(location)) != null);
+  }
+
+  @Override
+  public boolean dropTransitTable(String transitName) {
+    return new TransitTable(catalog, transitName).dropTable();
+  }
+
+  @Override
+  public void reserveName() {
+    Stream.of(location, current == null ? location : current.location())
+        .map(CreationRecords::formatReservationUri)
+        .distinct()
+        .forEach(uri -> store.putObject(uri, List.of()));
+  }
+
+  private Stream<String> listNames(Set<String> jobUris) {
+    return jobUris.stream()
+        .filter(uri -> uri.startsWith(directoryUri + "/"))
+        .map(Uris::getFileName);
+  }
+
+  private static String formatReservationUri(String tableLocation) {
+    return Uris.normalizeUri(tableLocation) + "/metadata/_lineal-unanswered-creation";
+  }
+}

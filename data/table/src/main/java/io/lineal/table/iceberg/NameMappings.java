@@ -1,0 +1,132 @@
+package io.lineal.table.iceberg;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.jspecify.annotations.Nullable;
+
+/** Imported files have no field ids, so a scan matches their columns by the fields' names. */
+public final class NameMappings {
+  private NameMappings() {}
+
+  /** Refuses a schema in which a rename has broken the match. */
+  public static void checkReadable(String name, TableMetadata table, Schema schema) {
+    NameMapping mapping = findMapping(table);
+    if (mapping == null) {
+      return;
+    }
+    Set<Integer> ambiguousIds = findAmbiguousIds(mapping.asMappedFields());
+    IcebergSchemas.indexFields(schema)
+        .forEach(
+            (path, field) -> {
+              MappedField mapped = mapping.find(field.fieldId());
+              if (ambiguousIds.contains(field.fieldId())) {
+                throw createException(
+                    name,
+                    "maps the name of column %s, in another letter case, to another column of imported files"
+                        .formatted(path));
+              }
+              if (mapped != null && !mapped.names().equals(Set.of(field.name()))) {
+                throw createException(
+                    name,
+                    "maps column %s of imported files to the names %s"
+                        .formatted(path, mapped.names()));
+              }
+            });
+  }
+
+  /** Returns the fields that have the name of an earlier one, as after CREATE OR REPLACE. */
+  public static List<Integer> listUnmappedIds(TableMetadata table, Schema schema) {
+    NameMapping mapping = findMapping(table);
+    if (mapping == null) {
+      return List.of();
+    }
+    Map<String, Integer> mappedIds = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    mappedIds.putAll(indexIds(mapping.asMappedFields(), ""));
+    return IcebergSchemas.getFieldIds(schema).entrySet().stream()
+        .filter(
+            field ->
+                mapping.find(field.getValue()) == null && mappedIds.containsKey(field.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /**
+   * Refuses an alteration that moves a name to another field. Each engine would read the values of
+   * the earlier field, such as a dropped column, as those of the new one.
+   */
+  public static void checkNamesKept(String name, TableMetadata before, TableMetadata after) {
+    NameMapping oldMapping = findMapping(before);
+    NameMapping newMapping = findMapping(after);
+    if (oldMapping == null || newMapping == null) {
+      return;
+    }
+    Map<String, Integer> oldIds = indexIds(oldMapping.asMappedFields(), "");
+    Map<String, Integer> newIds = indexIds(newMapping.asMappedFields(), "");
+    oldIds.forEach(
+        (path, id) -> {
+          if (!id.equals(newIds.getOrDefault(path, id))) {
+            throw createException(
+                name,
+                "may have imported files whose column %s is an earlier column of that name"
+                    .formatted(path));
+          }
+        });
+  }
+
+  private static Map<String, Integer> indexIds(MappedFields fields, String prefix) {
+    Map<String, Integer> idsByPath = new TreeMap<>();
+    for (MappedField field : fields.fields()) {
+      for (String fieldName : field.names()) {
+        if (field.id() != null) {
+          idsByPath.put(prefix + fieldName, field.id());
+        }
+        if (field.nestedMapping() != null) {
+          idsByPath.putAll(indexIds(field.nestedMapping(), prefix + fieldName + "."));
+        }
+      }
+    }
+    return idsByPath;
+  }
+
+  /** Returns the ids of the fields that have a sibling's name in another letter case. */
+  private static Set<Integer> findAmbiguousIds(MappedFields fields) {
+    Set<Integer> ids = new HashSet<>();
+    Map<String, MappedField> fieldsByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (MappedField field : fields.fields()) {
+      for (String fieldName : field.names()) {
+        MappedField other = fieldsByName.put(fieldName, field);
+        if (other != null && !Objects.equals(other.id(), field.id())) {
+          Stream.of(other.id(), field.id()).filter(Objects::nonNull).forEach(ids::add);
+        }
+      }
+      if (field.nestedMapping() != null) {
+        ids.addAll(findAmbiguousIds(field.nestedMapping()));
+      }
+    }
+    return ids;
+  }
+
+  private static @Nullable NameMapping findMapping(TableMetadata table) {
+    String json = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    return json == null ? null : NameMappingParser.fromJson(json);
+  }
+
+  private static RuntimeException createException(String name, String problem) {
+    return IcebergErrors.createUnsupportedException(
+        name,
+        "%s; rewrite those files and remove the property %s"
+            .formatted(problem, TableProperties.DEFAULT_NAME_MAPPING));
+  }
+}

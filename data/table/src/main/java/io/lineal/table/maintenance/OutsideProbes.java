@@ -1,0 +1,75 @@
+package io.lineal.table.maintenance;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
+import io.lineal.storage.Volumes;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The write probes that a killed coordinator leaves elsewhere than in a directory's own table. */
+final class OutsideProbes {
+  private OutsideProbes() {}
+
+  /** Returns the number of deleted probes. */
+  static int deleteProbes(Store store, List<TableTarget> targets) {
+    Set<String> directoryUris = new HashSet<>();
+    for (TableTarget target : targets) {
+      if (target.catalogUrl() != null) {
+        directoryUris.add(target.location());
+      }
+      if (JobLayout.hasExternalData(target)) {
+        directoryUris.add(target.dataLocation());
+      }
+      // A local table that has no directory yet is probed in its parent.
+      if (target.location().startsWith(Uris.FILE_PREFIX)) {
+        directoryUris.add(Volumes.getParentUri(target.location()));
+      }
+    }
+    List<String> uris =
+        directoryUris.stream().flatMap(uri -> listProbes(store, uri).stream()).toList();
+    if (!uris.isEmpty()) {
+      store.deleteObjects(uris);
+    }
+    return uris.size();
+  }
+
+  /** A directory that cannot be listed must not keep a job's cleanup from ending. */
+  private static List<String> listProbes(Store store, String directoryUri) {
+    if (directoryUri.startsWith(Uris.FILE_PREFIX)) {
+      return listLocalProbes(Uris.convertToPath(directoryUri));
+    }
+    try {
+      return store.listDirectory(directoryUri).objects().stream()
+          .map(Store.ObjectInfo::uri)
+          .filter(uri -> Uris.getFileName(uri).startsWith(JobLayout.WRITE_PROBE_PREFIX))
+          .toList();
+    } catch (LinealException e) {
+      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  /** Unlike the store's listing, this reads no attributes of a warehouse's tables. */
+  private static List<String> listLocalProbes(Path directory) {
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(directory, JobLayout.WRITE_PROBE_PREFIX + "*")) {
+      List<String> uris = new ArrayList<>();
+      paths.forEach(path -> uris.add(Uris.convertToUri(path)));
+      return uris;
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package io.lineal.connect.translation;
+
+import io.lineal.planner.logical.Lists;
+import io.lineal.table.planning.SharedInputs;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.connect.proto.Expression;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.SQL;
+
+/** Translates the relations of {@code spark.sql}. */
+record SqlTranslator(RelationTranslator relations) {
+  /** Has the id of a query's scope. No marker can have this name. */
+  static final String SCOPE_ARGUMENT = "(scope)";
+
+  /** {@code references} has the DataFrames that the query names. */
+  Step translateQuery(Relation root, List<Relation> references) {
+    List<String> definitions =
+        Lists.map(
+            Lists.filter(references, Relation::hasSubqueryAlias),
+            named ->
+                "%s AS (TABLE %s)"
+                    .formatted(
+                        Names.quoteName(named.getSubqueryAlias().getAlias()),
+                        relations.addRelation(named)));
+    String query = getQuery(root.getSql());
+    return createQuery(
+        definitions.isEmpty()
+            ? query
+            : "WITH %s SELECT * FROM (%s)".formatted(String.join(", ", definitions), query),
+        root);
+  }
+
+  /** Returns the statements of {@code sql} with the values of its arguments. */
+  @SuppressWarnings("deprecation") // Clients before 4.0 send literals.
+  String bindArguments(SQL sql) {
+    Map<String, String> named = new HashMap<>();
+    sql.getArgsMap().forEach((name, value) -> named.put(name, SqlLiterals.translateLiteral(value)));
+    sql.getNamedArgumentsMap()
+        .forEach(
+            (name, value) ->
+                named.put(name, relations.getExpressions().translateExpression(value)));
+    return SqlFragments.bindArguments(
+        sql.getQuery(),
+        named,
+        Lists.concat(
+            Lists.map(sql.getPosArgsList(), SqlLiterals::translateLiteral),
+            relations.getExpressions().translateAll(sql.getPosArgumentsList())));
+  }
+
+  private String getQuery(SQL sql) {
+    String query = SqlFragments.findQuery(bindArguments(sql));
+    if (query == null) {
+      throw Refusals.createUnsupported("SQL that is not one query as the input of a DataFrame");
+    }
+    return query;
+  }
+
+  private Step createQuery(String query, Relation relation) {
+    Expression scope = relation.getSql().getNamedArgumentsMap().get(SCOPE_ARGUMENT);
+    Step step =
+        Step.createQuery(query)
+            .addStrings(scope == null ? List.of() : List.of(scope.getLiteral().getString()));
+    // Only a name in backticks can be a path.
+    String key = query.contains("`") ? relations.findReaderKey(relation) : null;
+    return key == null ? step : step.addStrings(List.of(SharedInputs.READER_OPTION + "=" + key));
+  }
+}

@@ -1,2 +1,0 @@
-/** Authenticated connections between processes. */
-package io.lineal.protocol;

@@ -1,0 +1,116 @@
+package io.lineal.planner.analyzer.query;
+
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.file.InputFile;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.table.RowAddresses;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.Field;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.ExtendedTable;
+import io.lineal.planner.logical.Lists;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A table whose schema ends with the two columns of {@link RowAddresses}. */
+public final class AddressedTable implements ExtendedTable {
+  private final Catalog.Table table;
+  private final Map<String, Integer> fileKeysByUri;
+  private final @Nullable Expression filePredicate;
+  private final boolean isChangeTarget;
+
+  /**
+   * All branches of a table must share {@code fileKeysByUri}, because a commit resolves its removed
+   * keys against each of the job's scans of that table.
+   */
+  public AddressedTable(Catalog.Table table, Map<String, Integer> fileKeysByUri) {
+    this(table, fileKeysByUri, null, true);
+  }
+
+  private AddressedTable(
+      Catalog.Table table,
+      Map<String, Integer> fileKeysByUri,
+      @Nullable Expression filePredicate,
+      boolean isChangeTarget) {
+    this.isChangeTarget = isChangeTarget;
+    this.table = table;
+    this.fileKeysByUri = fileKeysByUri;
+    this.filePredicate = filePredicate;
+  }
+
+  /** Returns all rows, with the same addresses, of the files that may match {@code predicate}. */
+  AddressedTable selectFiles(Expression predicate) {
+    return new AddressedTable(table, fileKeysByUri, predicate, false);
+  }
+
+  /**
+   * Returns the same rows and addresses for a query, to which snapshot isolation does not apply.
+   */
+  AddressedTable createQueryInput() {
+    return new AddressedTable(table, fileKeysByUri, null, false);
+  }
+
+  @Override
+  public Catalog.Table table() {
+    return table;
+  }
+
+  @Override
+  public List<Field> getSchema() {
+    return Lists.concat(table.getSchema(), List.of(RowAddresses.FILE_KEY, RowAddresses.ADDRESS));
+  }
+
+  @Override
+  public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
+    Expression rowPredicate = selectConjuncts(pruningPredicate, table);
+    TableScan scan =
+        table.planScan(List.of(), filePredicate == null ? rowPredicate : filePredicate);
+    Set<Integer> fileKeys = new HashSet<>();
+    scan.getFileList()
+        .streamFiles()
+        .forEach(
+            file -> {
+              if (!fileKeys.add(assignFileKey(file))) {
+                throw RowAddresses.createDuplicateFileException(scan.tableName(), file.uri());
+              }
+            });
+    // filePredicate must not skip the row groups of a selected file.
+    TableScan marked = filePredicate == null ? scan : scan.markAsCopy();
+    return (isChangeTarget ? marked.markAsChangeTarget() : marked)
+        .withSchema(getSchema(), columns, rowPredicate)
+        .mapFiles(this::addFileKey);
+  }
+
+  /** Returns the conjuncts of {@code predicate} that use only columns of {@code table}. */
+  static @Nullable Expression selectConjuncts(@Nullable Expression predicate, Catalog.Table table) {
+    return predicate == null
+        ? null
+        : Expressions.combineConjuncts(
+            Lists.filter(
+                Expressions.splitConjuncts(predicate),
+                conjunct ->
+                    Expressions.getColumns(conjunct).stream()
+                        .allMatch(column -> column.index() < table.getSchema().size())));
+  }
+
+  private InputFile addFileKey(InputFile file) {
+    return file.addPartitionValue(
+        RowAddresses.FILE_KEY.name(), Expressions.createBigint(assignFileKey(file)));
+  }
+
+  private int assignFileKey(InputFile file) {
+    int key = fileKeysByUri.computeIfAbsent(file.uri(), _ -> fileKeysByUri.size());
+    if (key >= RowAddresses.MAX_FILE_COUNT) {
+      throw new LinealException(
+          ErrorCode.SQL_UNSUPPORTED,
+          "DELETE, UPDATE and MERGE can read at most %d files; add a condition on the partition columns"
+              .formatted(RowAddresses.MAX_FILE_COUNT));
+    }
+    return key;
+  }
+}

@@ -1,0 +1,197 @@
+package io.lineal.planner.analyzer.query;
+
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PythonFunction;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.core.type.TypeKind;
+import io.lineal.planner.analyzer.dataframe.FrameProjections;
+import io.lineal.planner.analyzer.dataframe.FrameStep;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowOrder;
+import io.lineal.planner.parser.SqlErrors;
+import io.lineal.planner.parser.Syntax;
+import io.lineal.planner.session.PythonState;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes the calls of Python functions, and the DataFrame step that passes whole rows to one. */
+public final class PythonCalls {
+  private PythonCalls() {}
+
+  /** Returns the function that {@code call} has as its first argument, or null. */
+  private static @Nullable PythonFunction findInlineFunction(Syntax.FunctionCall call) {
+    if (!call.name().equals(PythonFunction.CALL_NAME)) {
+      return null;
+    }
+    return PythonFunction.parseArguments(
+        !call.arguments().isEmpty()
+                && Syntax.unwrap(call.arguments().getFirst())
+                    instanceof Syntax.Constant(Expression.Literal json)
+            ? List.of(json)
+            : List.of());
+  }
+
+  /** Returns the inline or registered function of {@code call}, or null. */
+  static @Nullable PythonFunction findFunction(Syntax.FunctionCall call, QueryContext context) {
+    PythonFunction inline = findInlineFunction(call);
+    if (inline != null) {
+      return inline;
+    }
+    PythonState python = context.namespace().getPython();
+    View reader = context.namespace().getViews().findOpenView();
+    return reader == null
+        ? python.functions().get(call.name())
+        : reader.findFunction(call.name(), python);
+  }
+
+  /** Returns those of {@code items}, one per argument of {@code call}, that the function gets. */
+  static <T> List<T> skipDefinition(Syntax.FunctionCall call, List<T> items) {
+    return items.subList(call.name().equals(PythonFunction.CALL_NAME) ? 1 : 0, items.size());
+  }
+
+  /** Returns Spark's name for the column of a call whose arguments have {@code texts}. */
+  static String formatName(PythonFunction function, List<String> texts) {
+    StringJoiner name = new StringJoiner(", ", function.name() + "(", ")");
+    for (int i = 0; i < texts.size(); i++) {
+      String keyword = i < function.argumentNames().size() ? function.argumentNames().get(i) : "";
+      name.add((keyword.isEmpty() ? "" : keyword + " => ") + texts.get(i));
+    }
+    return name.toString();
+  }
+
+  static Expression analyzeCall(FunctionAnalyzer site, PythonFunction function) {
+    Syntax.FunctionCall call = site.call();
+    ExpressionAnalyzer analyzer = site.analyzer();
+    List<SqlNode> nodes = skipDefinition(call, call.arguments());
+    List<Expression> arguments;
+    if (function.findKind() == PythonFunction.Kind.AGGREGATE && !call.ignoreNulls()) {
+      // The function gets each group, or each frame of a window, as one array.
+      SqlNode row = Syntax.wrap(Syntax.FunctionCall.create("struct", nodes), site.node());
+      Syntax.FunctionCall rows =
+          new Syntax.FunctionCall(
+              "collect_list", List.of(row), call.distinct(), false, call.filter(), call.window());
+      arguments = List.of(new FunctionAnalyzer(analyzer, rows, site.node()).analyzeCall());
+    } else if (function.findKind() == PythonFunction.Kind.SCALAR && call.isPlain()) {
+      arguments =
+          new FunctionAnalyzer(
+                  analyzer, Syntax.FunctionCall.create(call.name(), nodes), site.node())
+              .analyzeArguments(analyzer);
+    } else {
+      throw SqlErrors.createInvalid(
+          site.node(),
+          "The Python function '%s' cannot be called in this form".formatted(function.name()));
+    }
+    return createCall(function, arguments, site.node(), analyzer);
+  }
+
+  /**
+   * Returns the column of the select item whose movable calls {@code key} repeats, or else the key.
+   */
+  static Expression findEqualItem(
+      Expression key, List<Expression> items, List<ColumnReference> columns) {
+    if (!Expression.hasVolatileCall(key) || PythonFunction.hasImmovableCall(key)) {
+      return key;
+    }
+    int index = Lists.map(items, PythonCalls::removeCallIds).indexOf(removeCallIds(key));
+    return index < 0 ? key : columns.get(index);
+  }
+
+  private static Expression removeCallIds(Expression expression) {
+    return expression instanceof Expression.Call call
+        ? new Expression.Call(
+            call.function(),
+            Lists.map(call.arguments(), PythonCalls::removeCallIds),
+            call.type(),
+            null)
+        : expression;
+  }
+
+  private static boolean containsMonths(DataType type) {
+    return type.kind() == TypeKind.INTERVAL_YEAR_MONTH
+        || type.children().stream().anyMatch(field -> containsMonths(field.type()));
+  }
+
+  /** Analyzes {@code python_map(input)(function)(key, ...)(argument, ...)}. */
+  public static FrameRows mapRows(FrameStep step) {
+    FrameRows input = step.readInput();
+    if (!Plans.findOuterColumns(input.getPlan()).isEmpty()) {
+      throw SqlErrors.createUnsupported(step.getNode(), "A Python function of correlated rows");
+    }
+    PythonFunction function = PythonFunction.parseJson(step.getString(1, 0));
+    if (!Set.of(PythonFunction.Kind.MAP, PythonFunction.Kind.GROUPED_MAP)
+            .contains(function.findKind())
+        || function.determinism() == Determinism.DETERMINISTIC
+        || function.resultType().kind() != TypeKind.STRUCT) {
+      throw SqlErrors.createInvalid(
+          step.getNode(),
+          "The Python function '%s' cannot map rows; it needs a schema of columns"
+              .formatted(function.name()));
+    }
+    List<FrameProjections.Item> keyItems =
+        FrameProjections.expandItems(step, input, step.getItems(2));
+    FrameRows prepared =
+        FrameProjections.projectItems(
+            step,
+            input,
+            Lists.concat(keyItems, FrameProjections.expandItems(step, input, step.getItems(3))));
+    List<NamedColumn> named = prepared.getColumns();
+    List<ColumnReference> sent = Lists.map(named, NamedColumn::column);
+    List<ColumnReference> keys = List.copyOf(sent.subList(0, keyItems.size()));
+    Grouping.refuseMapKeys(List.copyOf(keys), step.getNode());
+    Expression call =
+        createCall(
+            function.withArgumentNames(Lists.map(named, NamedColumn::name)),
+            List.copyOf(sent.subList(keys.size(), sent.size())),
+            step.getExpression(1, 0),
+            prepared.createAnalyzer("python_map", step.context()));
+    List<Field> fields = function.resultType().children();
+    List<ColumnReference> columns =
+        Lists.map(
+            fields,
+            field ->
+                step.context().registry().createColumn(field.name(), field.type(), List.of(call)));
+    LogicalNode plan = prepared.getPlan();
+    // A group keeps the order of a preceding sort.
+    List<Ordering> orderings =
+        function.findKind() == PythonFunction.Kind.MAP ? null : RowOrder.findOrder(plan).keys();
+    return new FrameRows(
+        Relation.create(
+            RowOrder.exposeKeys(
+                new LogicalNode.PythonMap(plan, keys, orderings, (Expression.Call) call, columns),
+                step.context().registry()),
+            Lists.map(fields, Field::name),
+            columns));
+  }
+
+  private static Expression createCall(
+      PythonFunction function,
+      List<Expression> arguments,
+      SqlNode node,
+      ExpressionAnalyzer analyzer) {
+    if (containsMonths(function.resultType())
+        || arguments.stream().anyMatch(argument -> containsMonths(argument.type()))) {
+      throw SqlErrors.createUnsupported(
+          node, "INTERVAL YEAR TO MONTH, which pyarrow lacks, in a Python function");
+    }
+    PythonState session = analyzer.context().namespace().getPython();
+    if (!session.ownsCode(function)) {
+      throw SqlErrors.createInvalid(
+          node,
+          "The Python function '%s' does not belong to this session".formatted(function.name()));
+    }
+    return analyzer.createCall(
+        node,
+        PythonFunction.CALL_NAME,
+        Lists.concat(
+            List.of(function.withModuleUris(session.listModuleUris()).createLiteral()), arguments));
+  }
+}

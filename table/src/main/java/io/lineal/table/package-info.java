@@ -1,2 +1,0 @@
-/** Table resolution, Iceberg commit, cleanup. */
-package io.lineal.table;

@@ -1,0 +1,164 @@
+package io.lineal.testing.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.testing.process.LinealCommand;
+import io.lineal.testing.process.ProcessCluster;
+import io.lineal.testing.process.SparkClients;
+import io.lineal.testsupport.KnownIssue;
+import io.lineal.testsupport.Slow;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The programs in {@code resources/connect} have the assertions. */
+@Slow
+class DataFrameTest {
+  private static final Path PROGRAMS =
+      LinealCommand.HOME.resolve("testing/system/src/test/resources/connect");
+
+  @TempDir Path directory;
+
+  @Test
+  void runsTheAttributionJobAndSamples() {
+    runProgram("test_dataframes.py", "AttributionTest", "DrawTest");
+  }
+
+  @Test
+  void resolvesColumnsReadsAndWrites() {
+    runProgram("test_dataframes.py", "ColumnTest", "ReaderTest", "WriterTest");
+  }
+
+  @Test
+  void keepsTheOrderOfASort() {
+    runProgram("test_order.py", "OrderTest");
+  }
+
+  @Test
+  void keepsOneStateAndOutcomeForEachAction() {
+    runProgram("test_identity.py", "ActionTest");
+  }
+
+  @Test
+  void keepsTheMeaningOfDataFrames() {
+    runProgram(
+        "test_identity.py", "ListingTest", "ViewTest", "RandomTest", "PartitionTest", "NameTest");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A session has two [readers](dataframes.md#reading) of one path, and refreshes a view over one, or caches one and writes the path",
+      effect =
+          "The other reader also gets the new files, unlike in Spark. To keep its rows, call `localCheckpoint` first")
+  @ExpectedToFail(
+      value = "A refresh selects the listings by their paths",
+      withExceptions = AssertionError.class)
+  void refreshOfAViewKeepsTheFilesOfAnotherReader() {
+    try (ProcessCluster cluster = startCluster()) {
+      assertThat(
+              new SparkClients(cluster, directory)
+                  .runPython(PROGRAMS.resolve("refresh_of_another_reader.py")))
+          .isEqualTo("1\n");
+    }
+  }
+
+  @Test
+  void keepsCachedRows() {
+    runProgram("test_cache.py", "CacheTest");
+  }
+
+  @Test
+  void drawsRepeatAfterASampleWithTheirSeedIsCached() {
+    assertThat(runProgram("draws_across_cache.py")).isEqualTo("0\n");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A Python function of groups or partitions returns a column with other values in each action, such as a UUID from Python code or a hash of the current time, which [sorts before](sql.md#seeded-draws) the columns that identify a row",
+      effect =
+          "Seeded draws above it change between actions, so two filters on one draw lose and repeat rows. Cache the function's result")
+  @ExpectedToFail(
+      value = "The planner cannot see which columns of a Python function vary",
+      withExceptions = AssertionError.class)
+  void drawsRepeatAboveAMapWhoseFirstColumnIsRandom() {
+    assertThat(runProgram("draws_above_random_column.py")).isEqualTo("300\n");
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "PySpark's `toArrow()` reads a result in which [redaction](security.md#redaction) renames a column",
+      effect = "The client raises `ValueError`. Give the column an alias, or use `toPandas()`")
+  @ExpectedToFail(
+      value = "The client casts the result to the analyzed schema, which has the original names",
+      withExceptions = AssertionError.class)
+  void toArrowReadsAColumnThatRedactionRenames() {
+    assertThat(runProgram("redacted_arrow.py")).isEqualTo("[12345]\n");
+  }
+
+  @Test
+  void keepsCachedRowsThroughKills() {
+    try (ProcessCluster cluster =
+        new ProcessCluster(
+            createPythonCommand(),
+            directory,
+            "--coordinators=2",
+            "--workers=2",
+            "--worker-cores=1",
+            "--worker-memory=512m",
+            "--restart-delay=100ms")) {
+      new SparkClients(cluster, directory)
+          .runPython(PROGRAMS.resolve("test_cache.py"), "FaultTest");
+    }
+  }
+
+  /** {@code bin/pyspark-differential} runs all doctests, and records the digests. */
+  @Test
+  void hasTheResultsOfSpark() {
+    try (ProcessCluster cluster = startCluster()) {
+      SparkClients clients = new SparkClients(cluster, directory);
+      clients.runPython(
+          PROGRAMS.resolve("programs.py"), "--digests=" + PROGRAMS.resolve("program-digests.txt"));
+      clients.runPython(
+          PROGRAMS.resolve("programs.py"),
+          "--self-joins",
+          "--digests=" + PROGRAMS.resolve("self-join-digests.txt"));
+      clients.runPython(
+          PROGRAMS.resolve("doctests.py"),
+          "--require-all",
+          "--match=DataFrame\\.(show|transpose|unpivot|tail|crosstab|lateralJoin|to|unionByName|colRegex|approxQuantile)$");
+    }
+  }
+
+  /** {@code bin/pyspark-differential files} records the digests. */
+  @Test
+  void readsAndWritesFilesAsSparkDoes() {
+    runProgram("files.py", "--digests=" + PROGRAMS.resolve("file-digests.txt"));
+  }
+
+  private String runProgram(String name, String... arguments) {
+    try (ProcessCluster cluster = startCluster()) {
+      return new SparkClients(cluster, directory).runPython(PROGRAMS.resolve(name), arguments);
+    }
+  }
+
+  private static LinealCommand createPythonCommand() {
+    return new LinealCommand(Map.of("PYSPARK_PYTHON", SparkClients.installPython()));
+  }
+
+  private ProcessCluster startCluster() {
+    return new ProcessCluster(
+        createPythonCommand(),
+        directory,
+        "--workers=1",
+        "--worker-cores=2",
+        "--worker-memory=512m");
+  }
+}
