@@ -19,6 +19,7 @@ import io.lineal.planner.optimizer.SharedPlanReduction;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.stage.StagePlanner;
 import io.lineal.planner.stage.StagePlanner.PlannedStages;
+import io.lineal.planner.statistics.Estimator;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ final class PlanSelector {
    * such rows exceptions had 0.63 of the estimated cost, and took 1.16 times the CPU time.
    */
   private static final double NARROW_ROW_MARGIN = 2;
+
+  /** From this many looked-up bytes per row, the estimated cost needs no margin. */
+  private static final double WIDE_ROW_BYTE_COUNT = 160;
 
   record Selection(List<StagePlan> stages, @Nullable FallbackPlan fallback) {}
 
@@ -131,11 +135,13 @@ final class PlanSelector {
     for (Supplier<@Nullable List<QueryOutput>> rewrite : rewrites) {
       originals.forEach(SharedPlan::setPlan);
       PlannedStages late;
+      double rowWidth;
       try {
         List<QueryOutput> lateOutputs = rewrite.get();
         if (lateOutputs == null) {
           break;
         }
+        rowWidth = estimateLookupWidth(lateOutputs);
         late = planStages(lateOutputs, 1, firstBoundedGroup);
       } catch (RuntimeException | StackOverflowError e) {
         if (mode != PlannerSettings.LateMaterialization.AUTO) {
@@ -145,12 +151,25 @@ final class PlanSelector {
         continue;
       }
       boolean needsMargin = rewrite.equals(exceptions) && cheapest.cost() == early.cost();
-      double cost = late.cost() * (needsMargin ? NARROW_ROW_MARGIN : 1);
+      double cost =
+          late.cost()
+              * (needsMargin
+                  ? Math.clamp(WIDE_ROW_BYTE_COUNT / rowWidth, 1, NARROW_ROW_MARGIN)
+                  : 1);
       if (mode != PlannerSettings.LateMaterialization.AUTO || cost < cheapest.cost()) {
         cheapest = late;
       }
     }
     return cheapest;
+  }
+
+  private static double estimateLookupWidth(List<QueryOutput> variant) {
+    Estimator estimator = new Estimator();
+    return Plans.listAllNodes(Lists.map(variant, QueryOutput::plan)).stream()
+        .filter(LogicalNode.RowLookup.class::isInstance)
+        .mapToDouble(node -> estimator.estimateSize(node).getRowWidth(node.getDefinedColumns()))
+        .max()
+        .orElse(1);
   }
 
   private PlannedStages planStages(

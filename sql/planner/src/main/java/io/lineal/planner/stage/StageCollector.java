@@ -3,6 +3,7 @@ package io.lineal.planner.stage;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.ErrorSite;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Origin;
 import io.lineal.core.plan.Partitioning;
@@ -36,6 +37,9 @@ final class StageCollector {
   /** Writing a byte to a shuffle costs about as much as reading this many. */
   private static final int SHUFFLE_WRITE_COST = 2;
 
+  /** A checkpoint reads a random stage's output again, and writes it to the store. */
+  private static final int RANDOM_OUTPUT_COST = 3;
+
   // Sorting a row, as a shuffle does by partition, costs about as much as reading this many bytes.
   private static final int SORT_COST_PER_ROW = 48;
   private static final int SORT_COST_PER_VALUE = 16;
@@ -59,7 +63,7 @@ final class StageCollector {
   private final int firstStageId;
   private int commitGroup;
   private ErrorSite site = ErrorSite.NONE;
-  private double shuffledBytes;
+  private final Map<Integer, Double> shuffledBytesByStageId = new HashMap<>();
   private double sortCost;
   private double sourceBytes;
 
@@ -194,7 +198,7 @@ final class StageCollector {
     int stageId = firstStageId + drafts.size() - 1;
     rowWidthsByStageId.put(stageId, size.getRowWidth(producer.columns()));
     double byteCount = size.rowCount() * getRowWidth(stageId);
-    shuffledBytes += byteCount;
+    shuffledBytesByStageId.put(stageId, byteCount);
     addSortCost(producer, size);
     taskCount.raiseEstimate(sizing.countForInput(byteCount));
     if (producer.root() instanceof PlanNode.TopN top) {
@@ -262,9 +266,16 @@ final class StageCollector {
   }
 
   /** Returns the bytes that all stages read, plus the equivalent of their other costs. */
-  double estimateCost() {
+  double estimateCost(List<StagePlan> stages) {
+    double outputCost = 0;
+    for (StagePlan stage : stages) {
+      outputCost +=
+          shuffledBytesByStageId.getOrDefault(stage.id(), 0.0)
+              * (SHUFFLE_WRITE_COST
+                  + (stage.determinism() == Determinism.RANDOM ? RANDOM_OUTPUT_COST : 0));
+    }
     return drafts.stream().mapToDouble(draft -> draft.fragment().traits().inputBytes()).sum()
-        + SHUFFLE_WRITE_COST * shuffledBytes
+        + outputCost
         + sortCost
         + getStageCost() * drafts.size();
   }

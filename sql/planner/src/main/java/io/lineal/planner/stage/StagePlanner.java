@@ -102,10 +102,10 @@ public final class StagePlanner {
       graph.addOutputStage(
           new OutputPlanner(createContext()).planOutput(output), output.destination());
     }
+    List<StagePlan> stages =
+        graph.createStages(new DeterminismAnalysis(source, registry, factory.getFunctions()));
     return new PlannedStages(
-        graph.createStages(new DeterminismAnalysis(source, registry, factory.getFunctions())),
-        graph.estimateCost(),
-        broadcasts.getEstimatedBroadcasts());
+        stages, graph.estimateCost(stages), broadcasts.getEstimatedBroadcasts());
   }
 
   private StageContext createContext() {
