@@ -2,7 +2,10 @@ package io.lineal.cli;
 
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.option.ClientOptions;
-import io.lineal.cli.option.TextFiles;
+import io.lineal.cli.process.BlockedSignals;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.Termination;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.rpc.Secret;

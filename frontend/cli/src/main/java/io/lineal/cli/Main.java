@@ -19,10 +19,14 @@ import io.lineal.cli.command.VerifyCommand;
 import io.lineal.cli.command.WorkerCommand;
 import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.option.ClientOptions;
+import io.lineal.cli.option.CommandModel;
 import io.lineal.cli.option.ConfigurationFile;
 import io.lineal.cli.option.Converters;
-import io.lineal.cli.option.TextFiles;
-import io.lineal.cli.output.TerminalText;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.Logging;
+import io.lineal.cli.process.TerminalText;
+import io.lineal.cli.process.Termination;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.core.Release;
 import io.lineal.core.error.LinealException;
 import io.lineal.rpc.Addresses;
@@ -47,7 +51,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     sortOptions = false,
     showDefaultValues = true)
-public final class Main {
+public final class Main implements CommandModel {
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
@@ -153,6 +157,11 @@ public final class Main {
     return ExitCodes.USAGE;
   }
 
+  @Override
+  public CommandLine describeAllCommands() {
+    return createCommandLine();
+  }
+
   /** Returns the model of all commands. */
   public static CommandLine createCommandLine() {
     return createCommandLine(COMMANDS);
@@ -168,7 +177,7 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, Converters::parseDuration)
         .registerConverter(InetSocketAddress.class, Addresses::parseAddress)
-        .setDefaultValueProvider(new ConfigurationFile(() -> main.configurationFile))
+        .setDefaultValueProvider(new ConfigurationFile(() -> main.configurationFile, main))
         .setParameterExceptionHandler(Main::handleUsageError)
         .setExecutionExceptionHandler((error, _, _) -> ExitCodes.reportFailure(error));
   }

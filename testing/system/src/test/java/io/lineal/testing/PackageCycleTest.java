@@ -25,22 +25,12 @@ class PackageCycleTest {
   /** The dependencies that close the remaining cycles. Remove entries, and never add one. */
   private static final List<String> TOLERATED_DEPENDENCIES =
       List.of(
-          "cli.command -> cli",
-          "cli.launch -> cli",
-          "cli.option -> cli",
-          "cli.option -> cli.launch",
-          "cli.output -> cli",
           "core -> core.table",
           "core.plan -> core.table",
           "format.deletes -> format",
-          "format.scan -> format.schema",
           "planner.stage -> planner",
           "storage -> storage.file",
           "storage -> storage.s3",
-          "coordinator.log -> coordinator.leader",
-          "coordinator.term -> coordinator.log",
-          "planner.analyzer.query -> planner.analyzer.dataframe",
-          "planner.analyzer.query -> planner.analyzer.statement",
           "table.catalog -> table.catalog.directory",
           "table.catalog -> table.catalog.rest",
           "table.catalog.rest -> table.commit",
@@ -50,11 +40,7 @@ class PackageCycleTest {
           "table.location -> table.catalog.rest",
           "table.write -> table.commit",
           "table.write -> table.conflict",
-          "table.write -> table.export",
-          "testing.faults.cluster -> testing.faults.commit",
-          "testing.faults.history -> testing.faults.cluster",
-          "testing.faults.history -> testing.faults.commit",
-          "testing.faults.history -> testing.faults.workload");
+          "table.write -> table.export");
 
   /** The value of an edge names one pair of classes that causes it. */
   private static final MutableValueGraph<String, String> PACKAGES =

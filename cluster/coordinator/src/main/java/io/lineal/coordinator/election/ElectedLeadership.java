@@ -8,7 +8,7 @@ import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.leader.ControlServer;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.Leadership;
-import io.lineal.coordinator.log.Standby;
+import io.lineal.coordinator.leader.Standby;
 import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.coordinator.term.LeaderContext;
 import io.lineal.coordinator.term.TermActivity;

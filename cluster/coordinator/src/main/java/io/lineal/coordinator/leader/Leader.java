@@ -59,8 +59,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leader implements AutoCloseable {
 
-  public static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
-
   /** Less than the silence after which a standby replaces a paused leader. */
   private static final Duration MAX_CONFIRMATION_AGE = Duration.ofSeconds(1);
 
@@ -201,7 +199,8 @@ public final class Leader implements AutoCloseable {
    * learn that it was fenced, so it steps aside before a standby replaces it for that reason.
    */
   public boolean isSuperseded() {
-    return term.hasEnded() || logWriter.getTimeSinceStoreContact().compareTo(ISOLATION_TIMEOUT) > 0;
+    return term.hasEnded()
+        || logWriter.getTimeSinceStoreContact().compareTo(TermActivity.ISOLATION_TIMEOUT) > 0;
   }
 
   /**
@@ -432,7 +431,7 @@ public final class Leader implements AutoCloseable {
 
   private void runEventLoop() throws InterruptedException {
     try {
-      events.runLoop(epoch, logWriter, this::executeCommand);
+      events.runLoop(epoch, logWriter::appendRecords, this::executeCommand);
     } finally {
       cpuMeters.values().forEach(CpuMeter::close);
     }

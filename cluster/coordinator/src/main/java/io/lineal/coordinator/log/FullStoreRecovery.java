@@ -37,7 +37,7 @@ public final class FullStoreRecovery {
   }
 
   /** Returns the records for which an inherited reserved record stands. */
-  static List<LogRecord> createStopRequests(List<JobSubmission> jobs) {
+  public static List<LogRecord> createStopRequests(List<JobSubmission> jobs) {
     return jobs.stream()
         .<LogRecord>map(
             job ->

@@ -60,7 +60,7 @@ public final class JobAdmission {
     pendingSizes.remove(jobId);
   }
 
-  static long measureJob(JobSubmission job) {
+  public static long measureJob(JobSubmission job) {
     return Serialization.measureBinarySize(job)
         + BYTES_PER_NODE * PlanLimits.countNodes(job.plan());
   }

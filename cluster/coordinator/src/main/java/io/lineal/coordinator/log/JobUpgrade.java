@@ -38,7 +38,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the pending jobs of an earlier release again; see journal/log-upgrade.md. */
-final class JobUpgrade {
+public final class JobUpgrade {
   /** No worker has registered before a takeover. */
   private static final int SLOT_COUNT = 64;
 
@@ -50,23 +50,23 @@ final class JobUpgrade {
   private final Map<String, OutdatedJob> jobsById = new LinkedHashMap<>();
 
   /** Without a {@code planner}, the jobs only resolve their begun commits and end. */
-  JobUpgrade(LeaderContext context, @Nullable JobPlanner planner) {
+  public JobUpgrade(LeaderContext context, @Nullable JobPlanner planner) {
     this.context = context;
     this.planner = planner;
   }
 
-  void addJob(OutdatedJob job) {
+  public void addJob(OutdatedJob job) {
     jobsById.put(job.getOutline().jobId(), job);
   }
 
   /** A job that has begun a commit, was stopped or has a new plan does not start again. */
-  void observeRecord(LogRecord record) {
+  public void observeRecord(LogRecord record) {
     if (!(record instanceof LogRecord.TimelineExtended)) {
       jobsById.remove(record.jobId());
     }
   }
 
-  void clearJobs() {
+  public void clearJobs() {
     jobsById.clear();
   }
 
@@ -74,7 +74,7 @@ final class JobUpgrade {
    * Returns the records that restart jobs under their own ids and submission keys. A job that is
    * not restarted fails, which frees its key, so one that may have a commit gets OUTCOME_UNKNOWN.
    */
-  List<LogRecord> planJobs() {
+  public List<LogRecord> planJobs() {
     if (jobsById.isEmpty()) {
       return List.of();
     }

@@ -61,7 +61,7 @@ public final class LogCodec {
    *
    * @param outdatedJobListener is called after the records that replace an earlier release's submit
    */
-  static void decodeRecords(
+  public static void decodeRecords(
       LogPayload payload,
       Consumer<LogRecord> recordConsumer,
       Consumer<OutdatedJob> outdatedJobListener) {

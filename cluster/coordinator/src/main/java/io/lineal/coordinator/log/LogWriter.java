@@ -205,7 +205,7 @@ public final class LogWriter {
                   Stream.concat(records.stream(), streamQueuedRecords()).toList(), outage));
     } catch (LinealException e) {
       if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
-        rejectedEntries.recordRejection(records, e);
+        rejectedEntries.recordRejection(records, LogCodec::measureRecords, e);
       }
       throw e;
     }

@@ -15,16 +15,16 @@ import java.util.List;
 import java.util.Map;
 
 /** Lets the pending jobs of a moved state directory find their checkpoints, jars and results. */
-final class MovedState {
+public final class MovedState {
   private final String stateUri;
   private final Map<String, String> oldRootUrisByJobId = new HashMap<>();
 
-  MovedState(String stateUri) {
+  public MovedState(String stateUri) {
     this.stateUri = stateUri;
   }
 
   /** Gets the records in the order of the log. */
-  LogRecord relocateRecord(LogRecord record) {
+  public LogRecord relocateRecord(LogRecord record) {
     String oldRootUri = oldRootUrisByJobId.get(record.jobId());
     return switch (record) {
       case LogRecord.JobSubmitted(_, JobSubmission job)

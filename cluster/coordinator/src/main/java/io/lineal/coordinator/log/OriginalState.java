@@ -4,7 +4,6 @@ import io.lineal.coordinator.common.CoordinatorRegistration;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.history.JobAttachment;
-import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.term.TermActivity;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -30,7 +29,7 @@ public final class OriginalState {
 
   /** An idle original writes few heartbeats, and still owns the results of its ended jobs. */
   private static final Duration MIN_IDLE_SILENCE =
-      TermActivity.IDLE_INTERVAL.plus(Leader.ISOLATION_TIMEOUT);
+      TermActivity.IDLE_INTERVAL.plus(TermActivity.ISOLATION_TIMEOUT);
 
   private final Store store;
   private final String ownStateUri;
@@ -65,7 +64,7 @@ public final class OriginalState {
               .formatted(
                   ownStateUri,
                   stateUri,
-                  Leader.ISOLATION_TIMEOUT.toSeconds(),
+                  TermActivity.ISOLATION_TIMEOUT.toSeconds(),
                   MIN_IDLE_SILENCE.toSeconds()));
     }
   }
@@ -80,7 +79,7 @@ public final class OriginalState {
             (earlier, current) -> earlier.heartbeats().containsAll(heartbeats) ? earlier : current);
     long silentNanos = startNanos - first.timeNanos();
     return !heartbeats.isEmpty()
-        && (silentNanos < Leader.ISOLATION_TIMEOUT.toNanos()
+        && (silentNanos < TermActivity.ISOLATION_TIMEOUT.toNanos()
             || (silentNanos < MIN_IDLE_SILENCE.toNanos()
                 && heartbeats.stream().anyMatch(this::isQuiet)));
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param records replace its submit, and fail the job unless it is planned again
  * @param scanLocations the location of each scanned table, by name
  */
-record OutdatedJob(
+public record OutdatedJob(
     List<LogRecord> records,
     Map<String, String> scanLocations,
     Map<String, String> settings,

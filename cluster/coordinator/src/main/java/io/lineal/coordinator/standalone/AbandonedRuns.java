@@ -4,7 +4,7 @@ import io.lineal.coordinator.common.RunLock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.leader.Leader;
-import io.lineal.coordinator.log.Standby;
+import io.lineal.coordinator.leader.Standby;
 import io.lineal.coordinator.term.LeaderContext;
 import io.lineal.storage.Store;
 import java.lang.System.Logger.Level;

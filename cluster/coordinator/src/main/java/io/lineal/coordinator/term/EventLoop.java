@@ -1,10 +1,10 @@
 package io.lineal.coordinator.term;
 
-import io.lineal.coordinator.log.LogWriter;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
+import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.SchedulerConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +13,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The only thread that touches the scheduler. Each round applies all waiting events before one
  * scheduling pass, so the cost per event falls as the load rises.
  */
 public final class EventLoop {
+  /** Receives the log records of each round. */
+  public interface RecordSink {
+    void appendRecords(List<LogRecord> records, Supplier<List<LogRecord>> snapshotFactory);
+  }
+
   /** A read of the scheduler. It runs between rounds, when no command is waiting. */
   public interface Query<T> {
     T readState(Scheduler scheduler, long nowMillis);
@@ -61,7 +67,7 @@ public final class EventLoop {
   }
 
   /** Runs until it is interrupted or the scheduler throws. */
-  public void runLoop(long epoch, LogWriter logWriter, Consumer<Command> commandSink)
+  public void runLoop(long epoch, RecordSink recordSink, Consumer<Command> commandSink)
       throws InterruptedException {
     scheduler.becomeLeader(epoch, getNowMillis());
     List<Runnable> round = new ArrayList<>();
@@ -76,7 +82,7 @@ public final class EventLoop {
       tickIfDue();
       activity.setHasRunningJob(scheduler.hasRunningJob());
       scheduler.takeCommands().forEach(commandSink);
-      logWriter.appendRecords(scheduler.takeLogRecords(), scheduler::createSnapshot);
+      recordSink.appendRecords(scheduler.takeLogRecords(), scheduler::createSnapshot);
       deferredQueries.forEach(Runnable::run);
       deferredQueries.clear();
       slotCount = scheduler.getSlotCount();

@@ -2,7 +2,6 @@ package io.lineal.coordinator.term;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import io.lineal.coordinator.log.LogCodec;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.scheduler.api.JobSubmission;
@@ -10,6 +9,7 @@ import io.lineal.scheduler.api.LogRecord;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Remembers across terms the log entries that the store rejects as invalid, for example for their
@@ -25,13 +25,16 @@ public final class RejectedEntries {
   private final Multiset<String> submissionKeys = ConcurrentHashMultiset.create();
   private volatile String message = "";
 
-  public void recordRejection(List<LogRecord> records, LinealException failure) {
+  public void recordRejection(
+      List<LogRecord> records,
+      ToLongFunction<List<LogRecord>> sizeFunction,
+      LinealException failure) {
     LogRecord largest =
         Collections.max(
-            records, Comparator.comparingLong(record -> LogCodec.measureRecords(List.of(record))));
+            records, Comparator.comparingLong(record -> sizeFunction.applyAsLong(List.of(record))));
     message =
         "The store rejects the job's log entry of %d bytes. Check the request size limit of its gateway. %s"
-            .formatted(LogCodec.measureRecords(records), failure.getMessage());
+            .formatted(sizeFunction.applyAsLong(records), failure.getMessage());
     // A repeated submit has another job id.
     if (largest instanceof LogRecord.JobSubmitted submitted
         && submitted.submission().submissionKey() != null) {

@@ -7,6 +7,9 @@ public final class TermActivity {
   /** The longest interval between two heartbeats of an idle coordinator in the store. */
   public static final Duration IDLE_INTERVAL = Duration.ofSeconds(8);
 
+  /** A leader that has not reached the store for this long answers no more requests. */
+  public static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
+
   /** Keeps a series of jobs, such as a session's, from alternating with idle periods. */
   private static final Duration QUIET_DELAY = Duration.ofSeconds(5);
 

@@ -2,6 +2,7 @@ package io.lineal.coordinator.term;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.coordinator.log.LogCodec;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.scheduler.api.LogRecord;
@@ -25,7 +26,10 @@ class RejectedEntriesTest {
   }
 
   private List<LogRecord> rejectEntry() {
-    entries.recordRejection(records, new LinealException(ErrorCode.INVALID_ARGUMENT, "HTTP 400"));
+    entries.recordRejection(
+        records,
+        LogCodec::measureRecords,
+        new LinealException(ErrorCode.INVALID_ARGUMENT, "HTTP 400"));
     return entries.createStopRequests(List.of("job", "other"));
   }
 }

@@ -1,17 +1,17 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.ExitCodes;
-import io.lineal.cli.Logging;
 import io.lineal.cli.launch.ChildProcesses;
 import io.lineal.cli.launch.ClusterSupervisor;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.cli.launch.SampleJobs;
+import io.lineal.cli.launch.SecurityOptions;
 import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.launch.UserSecrets;
 import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.NamedTokenOptions;
 import io.lineal.cli.option.PoolOptions;
-import io.lineal.cli.option.SecurityOptions;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.Logging;
 import io.lineal.connect.rpc.ConnectServer;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.common.CoordinatorConfig;

@@ -1,14 +1,14 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.ExitCodes;
 import io.lineal.cli.demo.AttributionWorkload;
 import io.lineal.cli.demo.GeneratedLogs;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.launch.ScratchDirectory;
+import io.lineal.cli.launch.SecurityOptions;
 import io.lineal.cli.launch.StandaloneEngine;
 import io.lineal.cli.launch.WorkerSpecification;
-import io.lineal.cli.option.SecurityOptions;
 import io.lineal.cli.output.ProgressPrinter;
+import io.lineal.cli.process.ExitCodes;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;

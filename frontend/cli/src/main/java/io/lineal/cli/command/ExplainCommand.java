@@ -1,10 +1,10 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.ExitCodes;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.option.JobOptions;
-import io.lineal.cli.option.TextFiles;
-import io.lineal.cli.output.TerminalText;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.TerminalText;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;

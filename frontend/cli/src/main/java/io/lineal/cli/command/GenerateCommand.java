@@ -1,11 +1,11 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.ExitCodes;
 import io.lineal.cli.demo.AttributionWorkload;
 import io.lineal.cli.demo.GeneratedLogs;
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.output.ProgressPrinter;
+import io.lineal.cli.process.ExitCodes;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;

@@ -1,15 +1,15 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.ExitCodes;
-import io.lineal.cli.Termination;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.JobOptions;
-import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ProgressPrinter;
 import io.lineal.cli.output.ProgressText;
 import io.lineal.cli.output.ReportFormat;
-import io.lineal.cli.output.TerminalText;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.TerminalText;
+import io.lineal.cli.process.Termination;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.client.JobFilter;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;

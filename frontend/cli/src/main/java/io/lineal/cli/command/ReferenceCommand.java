@@ -1,30 +1,35 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.Main;
-import io.lineal.cli.option.TextFiles;
+import io.lineal.cli.option.CommandModel;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.core.plan.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParentCommand;
 
 @Command(
     name = "reference",
     description = "Prints the reference of all commands, options and settings as Markdown.")
 public final class ReferenceCommand implements Runnable {
+  @ParentCommand @Nullable CommandModel commandModel;
+
   @Override
   public void run() {
-    System.out.print(formatReference());
+    System.out.print(formatReference(Objects.requireNonNull(commandModel).describeAllCommands()));
   }
 
   /** Returns the content of docs/reference/command-line.md. */
-  public static String formatReference() {
+  public static String formatReference(CommandLine commandLine) {
     StringBuilder text = new StringBuilder(TextFiles.readResource("reference-introduction.md"));
     text.append("\n## Job settings\n\n| Setting | Default | Meaning |\n| --- | --- | --- |\n");
     Settings.getKeys()
@@ -35,7 +40,7 @@ public final class ReferenceCommand implements Runnable {
                         .formatted(key.name(), key.defaultValue(), key.description())));
     Map<String, List<String>> commandsByOption = new TreeMap<>();
     text.append("\n## Commands\n\n| Command | Meaning |\n| --- | --- |\n");
-    for (CommandSpec command : listLeafCommands(Main.createCommandLine()).toList()) {
+    for (CommandSpec command : listLeafCommands(commandLine).toList()) {
       String name = command.qualifiedName().substring("lineal ".length());
       String parameters =
           command.positionalParameters().stream()

@@ -1,15 +1,15 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.ExitCodes;
-import io.lineal.cli.Termination;
 import io.lineal.cli.option.ConfigurationFile;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.option.JobOptions;
-import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ProgressPrinter;
 import io.lineal.cli.output.ReportFile;
 import io.lineal.cli.output.ResultFormat;
 import io.lineal.cli.output.ResultPrinter;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.Termination;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;

@@ -1,12 +1,12 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.ExitCodes;
-import io.lineal.cli.Termination;
 import io.lineal.cli.option.EngineOptions;
 import io.lineal.cli.option.JobOptions;
-import io.lineal.cli.option.TextFiles;
 import io.lineal.cli.output.ProgressPrinter;
 import io.lineal.cli.output.ResultFormat;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.Termination;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.cli.shell.Prompt;
 import io.lineal.cli.shell.ShellSession;
 import io.lineal.cli.shell.StatementSplitter;

@@ -3,7 +3,7 @@ package io.lineal.cli.command;
 import io.lineal.cli.launch.KilledRuns;
 import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.TableOptions;
-import io.lineal.cli.output.TerminalText;
+import io.lineal.cli.process.TerminalText;
 import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;

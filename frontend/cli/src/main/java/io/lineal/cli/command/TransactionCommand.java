@@ -1,7 +1,7 @@
 package io.lineal.cli.command;
 
 import io.lineal.cli.option.TableOptions;
-import io.lineal.cli.output.TerminalText;
+import io.lineal.cli.process.TerminalText;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Stores;

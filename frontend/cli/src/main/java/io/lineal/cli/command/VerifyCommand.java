@@ -1,8 +1,8 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.ExitCodes;
 import io.lineal.cli.option.TableOptions;
-import io.lineal.cli.output.TerminalText;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.TerminalText;
 import io.lineal.storage.Stores;
 import io.lineal.table.maintenance.Verification;
 import java.io.IOException;

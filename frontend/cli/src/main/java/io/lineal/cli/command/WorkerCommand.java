@@ -1,12 +1,12 @@
 package io.lineal.cli.command;
 
-import io.lineal.cli.ExitCodes;
-import io.lineal.cli.Logging;
-import io.lineal.cli.Termination;
 import io.lineal.cli.launch.ChildProcesses;
 import io.lineal.cli.launch.SampleJobs;
+import io.lineal.cli.launch.SecurityOptions;
 import io.lineal.cli.option.Converters;
-import io.lineal.cli.option.SecurityOptions;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.Logging;
+import io.lineal.cli.process.Termination;
 import io.lineal.rpc.Addresses;
 import io.lineal.storage.Stores;
 import io.lineal.worker.Worker;

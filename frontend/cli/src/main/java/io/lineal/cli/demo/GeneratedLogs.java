@@ -1,6 +1,6 @@
 package io.lineal.cli.demo;
 
-import io.lineal.cli.option.TextFiles;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.client.JobRequest;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,6 @@
 package io.lineal.cli.launch;
 
-import io.lineal.cli.ExitCodes;
-import io.lineal.cli.Main;
-import io.lineal.cli.option.SecurityOptions;
+import io.lineal.cli.process.ExitCodes;
 import io.lineal.rpc.Secret;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,6 +15,8 @@ import java.util.List;
 
 /** Builds {@code lineal} commands that run with this process's JDK, options and class path. */
 public final class ChildProcesses {
+  static final String MAIN_CLASS = "io.lineal.cli.Main";
+
   /** Makes a child call {@link #exitWithParent}. */
   public static final String SUPERVISED_OPTION = "--supervised";
 
@@ -38,7 +38,7 @@ public final class ChildProcesses {
     command.removeIf(
         option -> option.equals("-Xrs") || option.startsWith("-Dlineal.blocked_signals="));
     command.addAll(jvmOptions);
-    command.add(Main.class.getName());
+    command.add(MAIN_CLASS);
     command.addAll(arguments);
     ProcessBuilder builder =
         new ProcessBuilder(command)

@@ -1,6 +1,5 @@
 package io.lineal.cli.launch;
 
-import io.lineal.cli.Main;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -42,7 +41,7 @@ public record ClusterState(
     private static boolean isLinealProcess(long pid) {
       try {
         return Files.readString(Path.of("/proc/" + pid + "/cmdline"), StandardCharsets.ISO_8859_1)
-            .contains(Main.class.getName());
+            .contains(ChildProcesses.MAIN_CLASS);
       } catch (IOException _) {
         return false;
       }

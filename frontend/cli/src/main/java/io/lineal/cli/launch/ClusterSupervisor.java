@@ -1,8 +1,7 @@
 package io.lineal.cli.launch;
 
 import com.google.common.base.Suppliers;
-import io.lineal.cli.Termination;
-import io.lineal.cli.option.SecurityOptions;
+import io.lineal.cli.process.Termination;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.LinealClient;
 import io.lineal.core.error.ErrorCode;

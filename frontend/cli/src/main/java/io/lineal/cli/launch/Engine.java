@@ -1,7 +1,7 @@
 package io.lineal.cli.launch;
 
-import io.lineal.cli.ExitCodes;
-import io.lineal.cli.Termination;
+import io.lineal.cli.process.ExitCodes;
+import io.lineal.cli.process.Termination;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;

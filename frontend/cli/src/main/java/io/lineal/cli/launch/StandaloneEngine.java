@@ -1,7 +1,6 @@
 package io.lineal.cli.launch;
 
-import io.lineal.cli.option.SecurityOptions;
-import io.lineal.cli.option.TextFiles;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;

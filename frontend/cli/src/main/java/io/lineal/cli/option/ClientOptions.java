@@ -1,6 +1,7 @@
 package io.lineal.cli.option;
 
 import io.lineal.cli.launch.LocalCredentials;
+import io.lineal.cli.launch.SecurityOptions;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;

@@ -1,6 +1,6 @@
 package io.lineal.cli.option;
 
-import io.lineal.cli.Main;
+import io.lineal.cli.process.TextFiles;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
@@ -44,9 +44,11 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
       Pattern.compile("(?m)^(\\h*(?:table|job|cluster))\\h+(?=[a-z]+\\.)");
 
   private final Supplier<@Nullable Path> fileOption;
+  private final CommandModel commandModel;
   private @Nullable Map<String, List<String>> values;
 
-  public ConfigurationFile(Supplier<@Nullable Path> fileOption) {
+  public ConfigurationFile(Supplier<@Nullable Path> fileOption, CommandModel commandModel) {
+    this.commandModel = commandModel;
     this.fileOption = fileOption;
   }
 
@@ -94,7 +96,7 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
     return values;
   }
 
-  private static Map<String, List<String>> readValues(Path file) {
+  private Map<String, List<String>> readValues(Path file) {
     Map<String, List<String>> result = new HashMap<>();
     // The parser passes each line to put, which would keep only the last value of a key.
     Properties parser =
@@ -118,7 +120,7 @@ public final class ConfigurationFile implements CommandLine.IDefaultValueProvide
       throw new UncheckedIOException(e);
     }
     Set<String> validKeys =
-        listOptions(Main.createCommandLine())
+        listOptions(commandModel.describeAllCommands())
             .flatMap(option -> Stream.of(getKey(option), getQualifiedKey(option)))
             .collect(Collectors.toSet());
     result.forEach(

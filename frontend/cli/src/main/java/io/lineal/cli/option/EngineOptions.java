@@ -1,9 +1,9 @@
 package io.lineal.cli.option;
 
-import io.lineal.cli.Termination;
 import io.lineal.cli.launch.Engine;
 import io.lineal.cli.launch.ScratchDirectory;
 import io.lineal.cli.launch.StandaloneEngine;
+import io.lineal.cli.process.Termination;
 import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;

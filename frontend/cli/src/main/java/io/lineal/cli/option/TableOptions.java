@@ -1,7 +1,7 @@
 package io.lineal.cli.option;
 
 import io.lineal.cli.output.ReportFormat;
-import io.lineal.cli.output.TerminalText;
+import io.lineal.cli.process.TerminalText;
 import io.lineal.coordinator.term.OwnerLiveness;
 import io.lineal.storage.Store;
 import io.lineal.table.location.TableDefinition;

@@ -1,6 +1,6 @@
 package io.lineal.cli.output;
 
-import io.lineal.cli.Termination;
+import io.lineal.cli.process.Termination;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.core.error.ErrorCode;

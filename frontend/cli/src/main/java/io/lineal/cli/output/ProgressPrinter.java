@@ -1,5 +1,6 @@
 package io.lineal.cli.output;
 
+import io.lineal.cli.process.TerminalText;
 import io.lineal.client.JobProgress;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;

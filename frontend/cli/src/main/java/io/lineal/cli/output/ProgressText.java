@@ -1,5 +1,6 @@
 package io.lineal.cli.output;
 
+import io.lineal.cli.process.TerminalText;
 import io.lineal.client.JobMetadata;
 import io.lineal.client.JobProgress;
 import java.util.ArrayList;

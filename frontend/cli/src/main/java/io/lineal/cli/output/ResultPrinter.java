@@ -1,7 +1,8 @@
 package io.lineal.cli.output;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.lineal.cli.Termination;
+import io.lineal.cli.process.TerminalText;
+import io.lineal.cli.process.Termination;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;

@@ -1,6 +1,6 @@
 package io.lineal.testing.faults;
 
-import io.lineal.cli.option.SecurityOptions;
+import io.lineal.cli.launch.SecurityOptions;
 import io.lineal.client.JobService;
 import io.lineal.client.LinealClient;
 import io.lineal.fixtures.FaultyProxy;
@@ -14,11 +14,11 @@ import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.cluster.ClusterLogFaults;
 import io.lineal.testing.faults.cluster.FaultInjector;
+import io.lineal.testing.faults.cluster.LogFaults;
 import io.lineal.testing.faults.cluster.ProxiedCluster;
 import io.lineal.testing.faults.commit.CommitFaultInjector;
 import io.lineal.testing.faults.commit.ForeignMaintenance;
 import io.lineal.testing.faults.commit.LoadGate;
-import io.lineal.testing.faults.commit.LogFaults;
 import io.lineal.testing.faults.commit.StandaloneLogFaults;
 import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;

@@ -1,9 +1,9 @@
 package io.lineal.testing.faults;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.testing.faults.commit.CommitFaultKind;
+import io.lineal.testing.faults.check.HistoryChecker;
 import io.lineal.testing.faults.commit.LoadGate;
-import io.lineal.testing.faults.history.HistoryChecker;
+import io.lineal.testing.faults.history.CommitFaultKind;
 import io.lineal.testing.faults.history.HistoryEvent.ExpectedOutput;
 import io.lineal.testing.faults.history.HistoryEvent.FileScan;
 import io.lineal.testing.faults.history.HistoryEvent.ReadFailure;

@@ -3,7 +3,7 @@ package io.lineal.testing.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.testing.faults.commit.CommitFaultKind;
+import io.lineal.testing.faults.history.CommitFaultKind;
 import io.lineal.testing.faults.history.History;
 import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;

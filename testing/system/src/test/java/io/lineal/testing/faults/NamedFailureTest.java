@@ -10,7 +10,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.testing.faults.history.HistoryChecker;
+import io.lineal.testing.faults.check.HistoryChecker;
 import io.lineal.testing.faults.workload.FunctionJars;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;

@@ -3,6 +3,7 @@ package io.lineal.testing.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.lineal.cli.Main;
 import io.lineal.cli.command.ReferenceCommand;
 import io.lineal.cli.launch.ChildProcesses;
 import io.lineal.cli.launch.ClusterState;
@@ -203,7 +204,7 @@ class CommandLineTest {
   void referenceIsCurrent() throws IOException {
     assertThat(Files.readString(LinealCommand.HOME.resolve("docs/reference/command-line.md")))
         .as("run: bin/lineal reference > docs/reference/command-line.md")
-        .isEqualTo(ReferenceCommand.formatReference());
+        .isEqualTo(ReferenceCommand.formatReference(Main.createCommandLine()));
   }
 
   @Test

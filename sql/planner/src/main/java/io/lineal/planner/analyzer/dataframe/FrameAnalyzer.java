@@ -8,7 +8,6 @@ import io.lineal.planner.analyzer.query.CachedRelations;
 import io.lineal.planner.analyzer.query.FileNameTable;
 import io.lineal.planner.analyzer.query.FrameRows;
 import io.lineal.planner.analyzer.query.Namespace;
-import io.lineal.planner.analyzer.query.PythonCalls;
 import io.lineal.planner.analyzer.query.QueryAnalyzer;
 import io.lineal.planner.analyzer.query.QueryContext;
 import io.lineal.planner.analyzer.query.Relation;
@@ -47,19 +46,14 @@ public final class FrameAnalyzer {
   /** Covers the text of all steps. */
   private final SqlNode wholeText;
 
-  private FrameAnalyzer(Frame frame) {
+  FrameAnalyzer(Frame frame) {
     this.frame = frame;
     wholeText =
         new SqlIdentifier(
             "", SqlParserPos.sum(Lists.<Step, SqlNode>map(frame.steps().values(), Step::id)));
   }
 
-  public static Relation analyzeFrame(Frame frame, QueryContext context) {
-    FrameAnalyzer analyzer = new FrameAnalyzer(frame);
-    return analyzer.readStep(frame.result().id(), context.withFrame(analyzer)).relation();
-  }
-
-  public boolean hasStep(SqlIdentifier name) {
+  boolean hasStep(SqlIdentifier name) {
     return name.isSimple() && frame.steps().containsKey(name.getSimple());
   }
 
@@ -74,7 +68,7 @@ public final class FrameAnalyzer {
     return frame.repeatedIds().contains(step.id().getSimple());
   }
 
-  public FrameRows readStep(SqlNode reference, QueryContext context) {
+  FrameRows readStep(SqlNode reference, QueryContext context) {
     Step step = getStep(reference);
     String id = step.id().getSimple();
     SharedStep shared = sharedSteps.get(id);
@@ -153,7 +147,7 @@ public final class FrameAnalyzer {
       case "aggregate" -> FrameAggregations.aggregateRows(step, null, List.of());
       case "pivot" -> FrameAggregations.pivotRows(step);
       case "unpivot" -> FrameAggregations.unpivotRows(step);
-      case "python_map" -> PythonCalls.mapRows(step);
+      case "python_map" -> FramePythonMaps.mapRows(step);
       case "join" -> FrameJoins.joinInputs(step);
       case "set_operation" -> FrameJoins.combineInputs(step);
       case "filter" -> FrameRowOperators.filterRows(step);

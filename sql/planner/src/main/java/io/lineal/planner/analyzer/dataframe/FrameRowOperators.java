@@ -191,7 +191,8 @@ final class FrameRowOperators {
   static FrameRows coalesceRows(FrameStep step) {
     FrameRows input = step.readInput();
     return input.withPlan(
-        Coalescing.mergePartitions(step, input.getPlan(), getPartitionCount(step)));
+        Coalescing.mergePartitions(
+            input.getPlan(), getPartitionCount(step), step.getNode(), step.context()));
   }
 
   private static int getPartitionCount(FrameStep step) {

@@ -1,12 +1,12 @@
 package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.planner.analyzer.dataframe.FrameStep;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.List;
+import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /** Spark's {@code coalesce} concatenates whole partitions, so the shuffle must not divide one. */
@@ -14,7 +14,8 @@ public final class Coalescing {
   private Coalescing() {}
 
   /** Gives at most {@code count} partitions. Sorted rows keep their order in a single one. */
-  public static LogicalNode mergePartitions(FrameStep step, LogicalNode input, int count) {
+  public static LogicalNode mergePartitions(
+      LogicalNode input, int count, SqlNode node, QueryContext context) {
     Repartition earlier = findRepartition(input);
     if (earlier != null && earlier.partitionCount() > 0 && earlier.partitionCount() <= count) {
       return input;
@@ -25,8 +26,8 @@ public final class Coalescing {
             input,
             keys,
             RowOrder.findOrder(input).isGlobal() ? 1 : count,
-            SqlErrors.getPosition(step.getNode())),
-        step.context());
+            SqlErrors.getPosition(node)),
+        context);
   }
 
   /**

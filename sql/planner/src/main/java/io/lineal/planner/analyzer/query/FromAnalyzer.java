@@ -40,8 +40,9 @@ public final class FromAnalyzer {
   }
 
   static Relation readTable(SqlIdentifier name, QueryContext context) {
-    if (context.frame() != null && context.frame().hasStep(name)) {
-      return context.frame().readStep(name, context).relation();
+    Relation step = context.frame().findStep(name, context);
+    if (step != null) {
+      return step;
     }
     SharedRelation commonTable = context.commonTables().get(Namespace.getKey(name));
     Relation relation =

@@ -213,7 +213,7 @@ public record FunctionAnalyzer(
     hashCheck.addStarValues(result, starValues);
     hashCheck.checkCall(result, analyzer.context().registry(), node);
     // A DataFrame writes the structs of local data with this function, and their names as strings.
-    if (call.name().equals("named_struct") && analyzer.context().frame() == null) {
+    if (call.name().equals("named_struct") && !analyzer.context().frame().isInsideFrame()) {
       LiteralNames literalNames = analyzer.context().namespace().literalNames;
       result.type().children().forEach(field -> literalNames.addName(field.name()));
     }

@@ -5,7 +5,6 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.functions.type.TypeCoercion;
-import io.lineal.planner.analyzer.dataframe.FrameAnalyzer;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.Values;
@@ -60,7 +59,7 @@ public final class QueryAnalyzer {
           case VALUES -> analyzeValues((SqlCall) body, context);
           case EXPLICIT_TABLE ->
               Syntax.unwrap(body) instanceof Syntax.DataFrame(Frame frame)
-                  ? FrameAnalyzer.analyzeFrame(frame, context)
+                  ? context.frame().analyzeFrame(frame, context)
                   : FromAnalyzer.readTable(((SqlCall) body).operand(0), context);
           default -> throw SqlErrors.createInvalid(body, "A query is expected");
         };

@@ -5,7 +5,6 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.type.DataType;
-import io.lineal.planner.analyzer.dataframe.FrameAnalyzer;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
@@ -36,8 +35,8 @@ public record QueryContext(
     Namespace namespace,
     Map<String, SharedRelation> commonTables,
     Scope outer,
-    @Nullable FrameAnalyzer frame) {
-  public QueryContext withFrame(FrameAnalyzer newFrame) {
+    FrameScope frame) {
+  public QueryContext withFrame(FrameScope newFrame) {
     return new QueryContext(source, registry, factory, namespace, commonTables, outer, newFrame);
   }
 
@@ -85,7 +84,8 @@ public record QueryContext(
 
   /** Returns the context of a statement, in which views are analyzed. */
   QueryContext getTopLevel() {
-    return new QueryContext(source, registry, factory, namespace, Map.of(), Scope.EMPTY, null);
+    return new QueryContext(
+        source, registry, factory, namespace, Map.of(), Scope.EMPTY, frame.getTopLevel());
   }
 
   public Scope createScope(Relation relation) {

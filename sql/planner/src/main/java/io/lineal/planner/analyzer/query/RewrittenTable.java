@@ -32,7 +32,7 @@ public record RewrittenTable(
     return new RewrittenTable(name, table, List.of(), Expressions.FALSE);
   }
 
-  RewrittenTable addRemoval(RowSet rows, Expression predicate) {
+  public RewrittenTable addRemoval(RowSet rows, Expression predicate) {
     return new RewrittenTable(
         name,
         table,
@@ -43,13 +43,13 @@ public record RewrittenTable(
   }
 
   /** Returns the remaining rows, with their address as the last column. */
-  Relation readRows(QueryContext context) {
+  public Relation readRows(QueryContext context) {
     Scan scan = createScan(table, context);
     return removeRows(selectColumns(scan, scan), context);
   }
 
   /** Returns the remaining rows as a later statement's query reads them. */
-  Relation readVisibleRows(QueryContext context) {
+  public Relation readVisibleRows(QueryContext context) {
     Scan scan = createScan(table.createQueryInput(), context);
     return removeAddress(removeRows(selectColumns(scan, scan), context));
   }
@@ -114,7 +114,7 @@ public record RewrittenTable(
     return Relation.create(Plans.renameColumns(input.plan(), values, columns), names, columns);
   }
 
-  static Relation combineRows(List<Relation> parts, QueryContext context) {
+  public static Relation combineRows(List<Relation> parts, QueryContext context) {
     return parts.size() == 1 ? parts.getFirst() : SetOperations.createUnion(parts, context);
   }
 

@@ -78,7 +78,7 @@ public record RowSet(SharedRelation words) {
   }
 
   /** Returns those of {@code rows} whose last column, the address, is not in this set. */
-  Relation removeFrom(Relation rows, boolean broadcasts, QueryContext context) {
+  public Relation removeFrom(Relation rows, boolean broadcasts, QueryContext context) {
     ExpressionFactory factory = context.factory();
     Relation read = words.createRead(context.registry());
     ColumnReference address = rows.getColumns().getLast();

@@ -83,7 +83,7 @@ final class SelectList {
   }
 
   private String getDefaultName(SqlNode expression, Expression value, SqlNode item, Scope scope) {
-    if (context.frame() != null) {
+    if (context.frame().isInsideFrame()) {
       return new SparkNames(scope, context).getColumnName(expression);
     }
     ScriptViews views = context.namespace().getViews();

@@ -10,6 +10,7 @@ import io.lineal.core.table.Catalog;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.type.Field;
+import io.lineal.planner.analyzer.dataframe.EnclosingFrame;
 import io.lineal.planner.analyzer.query.NameResolver;
 import io.lineal.planner.analyzer.query.Namespace;
 import io.lineal.planner.analyzer.query.Nullability;
@@ -82,7 +83,9 @@ public final class ScriptAnalyzer {
       ExpressionFactory factory) {
     this.catalog = catalog;
     Namespace namespace = new Namespace(catalog, session, this::handleRead);
-    context = new QueryContext(source, registry, factory, namespace, Map.of(), Scope.EMPTY, null);
+    context =
+        new QueryContext(
+            source, registry, factory, namespace, Map.of(), Scope.EMPTY, EnclosingFrame.NONE);
     names = namespace.getNames();
     writes =
         new WriteAnalyzer(

@@ -13,7 +13,6 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;
 import io.lineal.planner.analyzer.query.AddressedTable;
-import io.lineal.planner.analyzer.query.ChangedTable;
 import io.lineal.planner.analyzer.query.FromAnalyzer;
 import io.lineal.planner.analyzer.query.Namespace;
 import io.lineal.planner.analyzer.query.QueryAnalyzer;

@@ -2,6 +2,7 @@ package io.lineal.testing.faults.cluster;
 
 import io.lineal.fixtures.TcpProxy;
 import io.lineal.testing.faults.cluster.ClusterProcess.Link;
+import io.lineal.testing.faults.history.FaultKind;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.lineal.testing.faults.cluster;
 import io.lineal.client.JobService;
 import io.lineal.client.JobSummary;
 import io.lineal.storage.Uris;
-import io.lineal.testing.faults.commit.LogFaults;
+import io.lineal.testing.faults.history.FaultKind;
 import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.process.LinealCommand;

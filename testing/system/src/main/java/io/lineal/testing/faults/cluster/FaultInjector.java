@@ -5,6 +5,7 @@ import io.lineal.fixtures.TcpProxy;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.testing.faults.cluster.ClusterProcess.Link;
+import io.lineal.testing.faults.history.FaultKind;
 import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.process.LinealCommand;

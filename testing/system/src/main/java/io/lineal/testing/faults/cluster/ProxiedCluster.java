@@ -1,7 +1,7 @@
 package io.lineal.testing.faults.cluster;
 
 import io.lineal.cli.launch.ChildProcesses;
-import io.lineal.cli.option.SecurityOptions;
+import io.lineal.cli.launch.SecurityOptions;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobService;
 import io.lineal.client.LinealClient;
@@ -11,6 +11,7 @@ import io.lineal.fixtures.TcpProxy;
 import io.lineal.rpc.Secret;
 import io.lineal.storage.file.LockedDirectory;
 import io.lineal.testing.faults.cluster.ClusterProcess.Link;
+import io.lineal.testing.faults.history.FaultKind;
 import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;
 import io.lineal.testing.process.LinealCommand;

@@ -1,6 +1,7 @@
 package io.lineal.testing.faults.commit;
 
 import io.lineal.testing.faults.cluster.Disks;
+import io.lineal.testing.faults.cluster.LogFaults;
 import io.lineal.testing.process.LinealCommand;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The events of a run, indexed by the marker of their job. */
 public final class History {
-  static final int SIGKILL_EXIT_CODE = 137;
+  public static final int SIGKILL_EXIT_CODE = 137;
 
   private final List<HistoryEvent> events;
   private final Map<Long, Submission> submissions = new TreeMap<>();
@@ -31,26 +31,26 @@ public final class History {
     return events.stream().filter(type::isInstance).map(type::cast).toList();
   }
 
-  Collection<Submission> getSubmissions() {
+  public Collection<Submission> getSubmissions() {
     return submissions.values();
   }
 
-  @Nullable Outcome findOutcome(long marker) {
+  public @Nullable Outcome findOutcome(long marker) {
     return outcomes.get(marker);
   }
 
-  @Nullable RunExit findRunExit(long marker) {
+  public @Nullable RunExit findRunExit(long marker) {
     return runExits.get(marker);
   }
 
   /** Returns the faults of a standalone run, which affect no other job. */
-  List<Fault> getRunFaults(long marker) {
+  public List<Fault> getRunFaults(long marker) {
     return getEvents(Fault.class).stream()
         .filter(fault -> fault.targets().contains("run-" + marker))
         .toList();
   }
 
-  @Nullable ExpectedOutput findExpectedOutput(long marker, String table) {
+  public @Nullable ExpectedOutput findExpectedOutput(long marker, String table) {
     Submission submission = submissions.get(marker);
     return submission == null
         ? null
@@ -64,7 +64,7 @@ public final class History {
    * Returns the tables whose commit a failed job may have made, or may still make: the next one
    * after OUTCOME_UNKNOWN, and all remaining ones of a blocked transaction.
    */
-  List<String> listUndecidedTables(long marker) {
+  public List<String> listUndecidedTables(long marker) {
     Outcome outcome = outcomes.get(marker);
     Submission job = submissions.get(marker);
     if (outcome == null || job == null) {
@@ -83,7 +83,7 @@ public final class History {
   }
 
   /** Returns the ids with which a job was acknowledged. */
-  List<String> getJobIds(long marker) {
+  public List<String> getJobIds(long marker) {
     return getEvents(Acknowledgement.class).stream()
         .filter(event -> event.marker() == marker)
         .map(Acknowledgement::jobId)
@@ -92,7 +92,7 @@ public final class History {
   }
 
   /** Returns the time at which a client learned that the job had published the table, if ever. */
-  long getPublishedMillis(long marker, String table) {
+  public long getPublishedMillis(long marker, String table) {
     Outcome outcome = outcomes.get(marker);
     return outcome != null && outcome.publishedTables().contains(table)
         ? outcome.timeMillis()
@@ -103,7 +103,7 @@ public final class History {
    * Returns the latest time of the job's commit in the table's serial order. A run that was killed
    * before its report may have committed, but never after a job that was submitted later.
    */
-  long getCommitDeadlineMillis(long marker, String table) {
+  public long getCommitDeadlineMillis(long marker, String table) {
     if (listUndecidedTables(marker).contains(table)) {
       return Objects.requireNonNull(outcomes.get(marker)).timeMillis();
     }

@@ -4,7 +4,6 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.StageStatus;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.testing.faults.commit.CommitFaultKind;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -12,6 +12,7 @@ import io.lineal.fixtures.MinioServer;
 import io.lineal.fixtures.TcpProxy;
 import io.lineal.storage.Stores;
 import io.lineal.testing.faults.CrashFunctions;
+import io.lineal.testing.faults.history.FaultKind;
 import io.lineal.testing.faults.workload.FunctionJars;
 import java.io.IOException;
 import java.nio.ByteBuffer;

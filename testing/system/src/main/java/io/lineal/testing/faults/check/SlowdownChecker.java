@@ -1,6 +1,7 @@
-package io.lineal.testing.faults.history;
+package io.lineal.testing.faults.check;
 
 import io.lineal.client.JobState;
+import io.lineal.testing.faults.history.History;
 import io.lineal.testing.faults.history.HistoryEvent.ClusterStart;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import io.lineal.testing.faults.history.HistoryEvent.Outcome;
@@ -14,7 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /** Tests P5: a job whose only faults are kills at the promised rate is at most 2.5 times slower. */
-final class SlowdownChecker {
+public final class SlowdownChecker {
   /** {@code baselineMillis} is the time of the slowest job of the workload without a fault. */
   record Slowdown(long marker, long durationMillis, long baselineMillis) {}
 
@@ -46,7 +47,7 @@ final class SlowdownChecker {
   }
 
   /** Returns the jobs that P5 covers and whose workload has a baseline. */
-  static List<Slowdown> listSlowdowns(History history) {
+  public static List<Slowdown> listSlowdowns(History history) {
     int workerCount =
         history.getEvents(ClusterStart.class).stream()
             .mapToInt(start -> Objects.requireNonNullElse(start.workerCount(), 0))

@@ -1,8 +1,11 @@
-package io.lineal.planner.analyzer.query;
+package io.lineal.planner.analyzer.statement;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.TableTarget;
-import io.lineal.planner.analyzer.statement.ChangeAnalyzer;
+import io.lineal.planner.analyzer.query.QueryContext;
+import io.lineal.planner.analyzer.query.Relation;
+import io.lineal.planner.analyzer.query.RewrittenTable;
+import io.lineal.planner.analyzer.query.SharedRelation;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.Statement;

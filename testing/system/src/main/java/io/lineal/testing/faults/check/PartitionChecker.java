@@ -1,5 +1,6 @@
-package io.lineal.testing.faults.history;
+package io.lineal.testing.faults.check;
 
+import io.lineal.testing.faults.history.History;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,11 @@
-package io.lineal.coordinator.log;
+package io.lineal.coordinator.leader;
 
 import io.lineal.coordinator.history.RestoredJobs;
-import io.lineal.coordinator.leader.Leader;
+import io.lineal.coordinator.log.FullStoreRecovery;
+import io.lineal.coordinator.log.JobAdmission;
+import io.lineal.coordinator.log.JobUpgrade;
+import io.lineal.coordinator.log.LogCodec;
+import io.lineal.coordinator.log.MovedState;
 import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.coordinator.term.LeaderContext;
 import io.lineal.core.error.ErrorCode;

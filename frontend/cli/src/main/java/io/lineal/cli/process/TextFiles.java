@@ -1,6 +1,5 @@
-package io.lineal.cli.option;
+package io.lineal.cli.process;
 
-import io.lineal.cli.Main;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
@@ -52,7 +51,9 @@ public final class TextFiles {
   }
 
   public static String readResource(String name) {
-    try (InputStream input = Objects.requireNonNull(Main.class.getResourceAsStream(name), name)) {
+    try (InputStream input =
+        Objects.requireNonNull(
+            TextFiles.class.getResourceAsStream("/io/lineal/cli/" + name), name)) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,6 +1,5 @@
-package io.lineal.cli.option;
+package io.lineal.cli.launch;
 
-import io.lineal.cli.launch.UserSecrets;
 import io.lineal.rpc.Secret;
 import io.lineal.rpc.TransportSecurity;
 import java.net.InetSocketAddress;

@@ -1,4 +1,4 @@
-package io.lineal.cli.output;
+package io.lineal.cli.process;
 
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;

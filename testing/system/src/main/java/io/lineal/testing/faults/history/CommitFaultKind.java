@@ -1,4 +1,4 @@
-package io.lineal.testing.faults.commit;
+package io.lineal.testing.faults.history;
 
 /** The faults of the job log, the warehouse's mount, the catalog and table maintenance. */
 public enum CommitFaultKind {

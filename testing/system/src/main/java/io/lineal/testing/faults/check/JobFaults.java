@@ -1,9 +1,10 @@
-package io.lineal.testing.faults.history;
+package io.lineal.testing.faults.check;
 
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.RecoverySettings;
-import io.lineal.testing.faults.cluster.FaultKind;
-import io.lineal.testing.faults.commit.CommitFaultKind;
+import io.lineal.testing.faults.history.CommitFaultKind;
+import io.lineal.testing.faults.history.FaultKind;
+import io.lineal.testing.faults.history.History;
 import io.lineal.testing.faults.history.HistoryEvent.ClusterStart;
 import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;

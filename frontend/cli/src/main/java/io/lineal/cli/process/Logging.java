@@ -1,6 +1,5 @@
-package io.lineal.cli;
+package io.lineal.cli.process;
 
-import io.lineal.cli.output.TerminalText;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.temporal.ChronoUnit;
@@ -15,7 +14,7 @@ public final class Logging {
   private Logging() {}
 
   /** Starts the log manager on another thread, because its service lookup opens every jar. */
-  static void preloadLogging() {
+  public static void preloadLogging() {
     Thread.ofPlatform().name("warmup").daemon().start(() -> Logger.getLogger("").getHandlers());
   }
 

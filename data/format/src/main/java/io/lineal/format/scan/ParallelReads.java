@@ -1,10 +1,7 @@
-package io.lineal.format.schema;
+package io.lineal.format.scan;
 
 import io.lineal.core.file.InputFile;
 import io.lineal.core.task.Cancellation;
-import io.lineal.format.scan.ParallelTasks;
-import io.lineal.format.scan.PinnedFile;
-import io.lineal.format.scan.SampleMemory;
 import io.lineal.storage.Store;
 import java.util.List;
 import java.util.function.Function;

@@ -1,9 +1,10 @@
-package io.lineal.testing.faults.history;
+package io.lineal.testing.faults.check;
 
 import com.google.errorprone.annotations.FormatMethod;
-import io.lineal.cli.ExitCodes;
+import io.lineal.cli.process.ExitCodes;
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
+import io.lineal.testing.faults.history.History;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import io.lineal.testing.faults.workload.Workload;

@@ -1,4 +1,4 @@
-package io.lineal.testing.faults.commit;
+package io.lineal.testing.faults.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;

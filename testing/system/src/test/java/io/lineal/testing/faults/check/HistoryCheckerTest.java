@@ -1,10 +1,12 @@
-package io.lineal.testing.faults.history;
+package io.lineal.testing.faults.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.client.JobState;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.testing.faults.commit.CommitFaultKind;
+import io.lineal.testing.faults.history.CommitFaultKind;
+import io.lineal.testing.faults.history.History;
+import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryEvent.ClusterStart;
 import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
@@ -12,6 +14,7 @@ import io.lineal.testing.faults.history.HistoryEvent.Fault;
 import io.lineal.testing.faults.history.HistoryEvent.FaultEnd;
 import io.lineal.testing.faults.history.HistoryEvent.GatewayReply;
 import io.lineal.testing.faults.history.HistoryEvent.RecoveryRefusal;
+import io.lineal.testing.faults.history.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.lineal.cli;
+package io.lineal.cli.process;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * The signals that {@code bin/lineal} has blocked since its start, so that none ends the process
  * before it has a handler. They stay blocked in all threads, and one thread waits for them.
  */
-final class BlockedSignals {
+public final class BlockedSignals {
   private static final String PROPERTY = "lineal.blocked_signals";
   private static final int SIGHUP = 1;
   private static final int SIGQUIT = 3;
@@ -40,7 +40,7 @@ final class BlockedSignals {
 
   /** Signal N has the bit N - 1 of {@code mask}. */
   @SuppressWarnings("restricted")
-  static void startReceiver(long mask, Consumer<Boolean> handler) {
+  public static void startReceiver(long mask, Consumer<Boolean> handler) {
     Linker linker = Linker.nativeLinker();
     MethodHandle waitForSignal =
         linker.downcallHandle(

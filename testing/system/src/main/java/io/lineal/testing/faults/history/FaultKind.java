@@ -1,4 +1,4 @@
-package io.lineal.testing.faults.cluster;
+package io.lineal.testing.faults.history;
 
 /** The faults that the harness injects. The weight is a fault's relative frequency. */
 public enum FaultKind {
@@ -39,7 +39,7 @@ public enum FaultKind {
     this.weight = weight;
   }
 
-  int getWeight() {
+  public int getWeight() {
     return weight;
   }
 }

@@ -1,4 +1,4 @@
-package io.lineal.cli;
+package io.lineal.cli.process;
 
 import io.lineal.coordinator.common.Futures;
 import io.lineal.core.error.ErrorCode;
@@ -40,7 +40,7 @@ public final class Termination {
    * shutdown hook could neither tell signals apart nor keep the exit code. {@code sun.misc.Signal}
    * is called by reflection, because the compiler's warning about it cannot be suppressed.
    */
-  static synchronized void catchSignals() {
+  public static synchronized void catchSignals() {
     if (isHandlerInstalled) {
       return;
     }
@@ -103,7 +103,7 @@ public final class Termination {
     detachesOnHangup = true;
   }
 
-  static void exitProcess(int exitCode) {
+  public static void exitProcess(int exitCode) {
     System.out.flush();
     EXIT_CODE.complete(exitCode);
     System.exit(EXIT_CODE.join());

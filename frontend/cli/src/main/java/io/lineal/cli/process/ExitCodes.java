@@ -1,6 +1,5 @@
-package io.lineal.cli;
+package io.lineal.cli.process;
 
-import io.lineal.cli.output.TerminalText;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
