@@ -52,7 +52,8 @@ class TestRunnerTest {
   void splitsALongClassUnlessItNeedsOneJvm(String annotation, int expectedShardCount)
       throws IOException {
     Files.writeString(
-        Files.createDirectories(projectDirectory.resolve("testing/support")).resolve("durations.txt"),
+        Files.createDirectories(projectDirectory.resolve("testing/support"))
+            .resolve("durations.txt"),
         "SampleTest#a 100\nSampleTest#b 100\nSampleTest#removed 100\n");
 
     assertThat(runSample(annotation, "@Test void a() {} @Test void b() {}", "--cores=1")).isZero();

@@ -12,9 +12,9 @@ public final class ParallelTasks {
   private ParallelTasks() {}
 
   /**
-   * Returns the results in order, or throws the failure of the first input that has one. With
-   * {@code Gatherers.mapConcurrent}, one slow task would keep all tasks beyond its window from
-   * starting.
+   * Returns the results in order, or throws the failure of the first input that has one. Either
+   * follows the end of all started tasks, so that the caller can undo their effects. With {@code
+   * Gatherers.mapConcurrent}, one slow task would keep all tasks beyond its window from starting.
    */
   public static <I, T> List<T> mapAll(List<I> inputs, int maxConcurrency, Function<I, T> mapper) {
     Semaphore permits = new Semaphore(maxConcurrency);
@@ -33,6 +33,8 @@ public final class ParallelTasks {
                     permits.release();
                   }));
     }
+    BackgroundTasks.awaitResult(
+        CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new)).exceptionally(_ -> null));
     return tasks.stream().map(BackgroundTasks::awaitResult).toList();
   }
 }

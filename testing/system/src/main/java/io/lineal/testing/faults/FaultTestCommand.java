@@ -2,12 +2,12 @@ package io.lineal.testing.faults;
 
 import io.lineal.client.JobState;
 import io.lineal.testing.faults.check.HistoryChecker;
+import io.lineal.testing.faults.check.HistorySummary;
 import io.lineal.testing.faults.history.CommitFaultKind;
 import io.lineal.testing.faults.history.FaultKind;
 import io.lineal.testing.faults.history.History;
 import io.lineal.testing.faults.history.HistoryEvent;
 import io.lineal.testing.faults.history.HistoryFile;
-import io.lineal.testing.faults.check.HistorySummary;
 import io.lineal.testing.faults.workload.ReferenceEngine;
 import io.lineal.testing.faults.workload.Workload;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.lineal.testing.faults.check;
 
 import io.lineal.client.JobState;
-import io.lineal.testing.faults.check.SlowdownChecker;
+import io.lineal.testing.faults.history.History;
 import io.lineal.testing.faults.history.HistoryEvent.*;
 import io.lineal.testing.faults.history.HistoryEvent.CommitFault;
 import java.io.PrintStream;
@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.lineal.testing.faults.history.History;
 
 /** Prints what a run covered, and why jobs failed. */
 public final class HistorySummary {
