@@ -137,7 +137,7 @@ final class BackupWriter {
   /** A link without a target may stand for a table whose file system is not mounted. */
   private void checkDeleted(Store.ObjectInfo object) {
     String directoryUri = object.uri().substring(0, object.uri().lastIndexOf('/'));
-    if (object.uri().startsWith(Uris.FILE_PREFIX)
+    if (Uris.isLocal(object.uri())
         && store.listDirectory(directoryUri).objects().contains(object)) {
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE,
@@ -159,7 +159,7 @@ final class BackupWriter {
   }
 
   private static @Nullable Integer findMode(String uri) {
-    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(uri)) {
       return null;
     }
     Path path = Uris.convertToPath(uri);

@@ -66,7 +66,7 @@ record Listing(NavigableMap<String, Store.ObjectInfo> objects, NavigableSet<Stri
     if (listing.directoryUris().stream().anyMatch(child -> child.endsWith("/"))) {
       throw Backup.createError("A key in %s has two successive slashes; rename it", uri);
     }
-    if (uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isLocal(uri)) {
       directoryUris.add(uri);
       if (Files.isSymbolicLink(Uris.convertToPath(uri)) && Volumes.resemblesMountPoint(uri)) {
         throw new LinealException(

@@ -68,7 +68,7 @@ final class PendingJobMarkers {
 
   /** The job could not write to a directory that root has created for the marker. */
   private static boolean ownsDirectory(String uri) {
-    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(uri)) {
       return true;
     }
     for (Path path = Uris.convertToPath(uri); path != null; path = path.getParent()) {

@@ -378,7 +378,7 @@ public final class Restore {
 
   /** A directory may be an empty namespace. One without a mode was a marker in an object store. */
   private void createDirectory(Target directory) {
-    if (directory.uri().startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isLocal(directory.uri())) {
       setAttributes(directory.uri(), directory.entry());
     } else if (directory.entry().mode() == null && !directory.entry().path().isEmpty()) {
       store.putObject(Uris.resolveUri(directory.uri(), ""), List.of());
@@ -386,7 +386,7 @@ public final class Restore {
   }
 
   private static void setAttributes(String uri, BackupIndex.Entry entry) {
-    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(uri)) {
       return;
     }
     Path path = Uris.convertToPath(uri);

@@ -63,7 +63,7 @@ final class StoreClocks {
     Map<String, String> probeUrisByClock = new HashMap<>();
     Stream.concat(
             sources.roots().values().stream(),
-            before.directoryUris().stream().filter(uri -> uri.startsWith(Uris.FILE_PREFIX)))
+            before.directoryUris().stream().filter(Uris::isLocal))
         .flatMap(this::streamProbeUris)
         .forEach(uri -> probeUrisByClock.putIfAbsent(identifyClock(uri), uri));
     if (probeUrisByClock.size() < 2) {
@@ -223,7 +223,7 @@ final class StoreClocks {
   }
 
   private String identifyClock(String uri) {
-    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(uri)) {
       return store.getServerName(uri);
     }
     for (Path path = Uris.convertToPath(uri); path != null; path = path.getParent()) {

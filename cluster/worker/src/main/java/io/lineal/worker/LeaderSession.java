@@ -76,7 +76,7 @@ final class LeaderSession implements LeaderLink.Handler<CoordinatorMessage>, Aut
     if (message instanceof CoordinatorMessage.Registered registered && !timer.isShutdown()) {
       String stateUri = registered.stateUri();
       DiskSpace.setStateDirectory(
-          stateUri.startsWith(Uris.FILE_PREFIX) ? Uris.convertToPath(stateUri).toFile() : null);
+          Uris.isLocal(stateUri) ? Uris.convertToPath(stateUri).toFile() : null);
       timerTask.cancel(false);
       long intervalMillis = registered.heartbeatIntervalMillis();
       timerTask =

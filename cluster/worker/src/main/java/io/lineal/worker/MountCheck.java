@@ -38,7 +38,7 @@ final class MountCheck {
   }
 
   void checkMount() {
-    if (!rootUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(rootUri)) {
       return;
     }
     if (ConditionalWrites.hasProbe(store, rootUri)) {

@@ -125,7 +125,7 @@ final class TableReaders implements AutoCloseable {
   private void addCachedLocations(PlanNode node) {
     if (node instanceof PlanNode.Scan(TableScan scan, var _)
         && scan.isLookup()
-        && !scan.location().startsWith(Uris.FILE_PREFIX)) {
+        && Uris.isRemote(scan.location())) {
       cachedLocations.add(scan.location());
       if (!Collections.disjoint(scan.columns(), Objects.requireNonNull(scan.pairedColumns()))) {
         rereadLocations.add(scan.location());

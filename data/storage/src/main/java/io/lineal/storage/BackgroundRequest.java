@@ -25,7 +25,7 @@ public final class BackgroundRequest<T extends @Nullable Object> {
   public static <T extends @Nullable Object> BackgroundRequest<T> start(
       String uri, Supplier<T> request) {
     return new BackgroundRequest<>(
-        request, uri.startsWith(Uris.FILE_PREFIX) ? Runnable::run : Thread::startVirtualThread);
+        request, Uris.isLocal(uri) ? Runnable::run : Thread::startVirtualThread);
   }
 
   /** For a request that may hang, and whose caller does not wait for it. */

@@ -50,7 +50,7 @@ public final class HedgedStore implements Store {
   public void readRange(
       String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
     int length = target.remaining();
-    if (length > MAX_RANGE_BYTES || uri.startsWith(Uris.FILE_PREFIX)) {
+    if (length > MAX_RANGE_BYTES || Uris.isLocal(uri)) {
       delegate.readRange(uri, expectedVersion, offset, target);
       return;
     }
@@ -111,7 +111,7 @@ public final class HedgedStore implements Store {
   }
 
   private <T> T runRead(String uri, Supplier<T> read) {
-    if (uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isLocal(uri)) {
       return read.get();
     }
     long startNanos = System.nanoTime();

@@ -76,7 +76,7 @@ public final class KnownMounts {
 
   /** Throws STORE_UNAVAILABLE if a known mount at or above the directory is missing. */
   public void checkMounted(String directoryUri) {
-    if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(directoryUri)) {
       return;
     }
     String directory = MountTable.escapeDirectory(Uris.convertToPath(directoryUri));

@@ -67,7 +67,7 @@ public final class MountRecords {
 
   /** Throws STORE_UNAVAILABLE if a volume above the directory is absent with its mount. */
   public void checkMounted(String directoryUri) {
-    if (directory == null || !directoryUri.startsWith(Uris.FILE_PREFIX)) {
+    if (directory == null || Uris.isRemote(directoryUri)) {
       return;
     }
     for (Path root = Uris.convertToPath(directoryUri); root != null; root = root.getParent()) {

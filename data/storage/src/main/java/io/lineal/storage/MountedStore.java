@@ -65,7 +65,7 @@ public final class MountedStore implements Store {
 
   static Store guardDirectory(Store store, String directoryUri, Duration timeout, Path mountTable) {
     ConditionalWrites.verifyPutIfAbsent(store, directoryUri);
-    if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(directoryUri)) {
       return store;
     }
     byte[] probeContent = ConditionalWrites.readProbe(store, directoryUri);

@@ -35,7 +35,7 @@ public final class RestoreMarkers {
 
   /** Refuses a local path at or below a marked directory. */
   public static void checkAncestors(String uri) {
-    Path path = uri.startsWith(Uris.FILE_PREFIX) ? Uris.convertToPath(uri) : null;
+    Path path = Uris.isLocal(uri) ? Uris.convertToPath(uri) : null;
     for (; path != null; path = path.getParent()) {
       if (Files.exists(path.resolve(NAME))) {
         throw createError(Uris.convertToUri(path.resolve(NAME)));

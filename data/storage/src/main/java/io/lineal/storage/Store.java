@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Durable objects, addressed by {@code file://} or {@code s3://} URI. Thread-safe. Implementations
- * retry transient errors, then throw STORE_UNAVAILABLE, after which a write's outcome is unknown.
+ * Durable objects, addressed by URI; see {@link StoreProvider}. Thread-safe. Implementations retry
+ * transient errors, then throw STORE_UNAVAILABLE, after which a write's outcome is unknown.
  */
 public interface Store extends RangeReader {
   /** An object; {@code version} changes whenever its content is replaced. */

@@ -90,7 +90,7 @@ public final class StoreWaits {
   }
 
   private static void measureWait(Wait wait, Runnable blockingCall) {
-    if (!CURRENT.isBound() || !wait.uri().startsWith(Uris.S3_PREFIX)) {
+    if (!CURRENT.isBound() || Uris.isLocal(wait.uri())) {
       blockingCall.run();
       return;
     }
@@ -116,7 +116,7 @@ public final class StoreWaits {
     String uri = currentWait.uri();
     boolean isThrottled = store.isThrottled(uri);
     if (isThrottled || !currentWait.isUpload()) {
-      String bucketUri = uri.substring(0, uri.indexOf('/', Uris.S3_PREFIX.length()));
+      String bucketUri = Uris.getServerUri(uri);
       String server = bucketUri + "#" + store.getServerIndex(uri);
       StoreWait previous = waitsByServer.get(server);
       long totalNanos = elapsedNanos + (previous == null ? 0 : previous.waitNanos());

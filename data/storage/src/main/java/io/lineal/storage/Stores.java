@@ -2,23 +2,21 @@ package io.lineal.storage;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.file.FileStore;
-import io.lineal.storage.s3.S3Store;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The store of a process: routes each request by the scheme of its URI. */
 public final class Stores implements Store, AutoCloseable {
   private final StoreMetrics metrics = new StoreMetrics();
-  private final Store fileStore = new FileStore(metrics);
   private final Map<String, String> environment;
 
-  // Created on first use, because loading the AWS SDK is slow.
-  private volatile @Nullable S3Store s3Store;
+  // Opened on first use, because loading an SDK is slow.
+  private final Map<StoreProvider, Store> storesByProvider = new ConcurrentHashMap<>();
 
   private Stores(Map<String, String> environment) {
     this.environment = environment;
@@ -28,7 +26,7 @@ public final class Stores implements Store, AutoCloseable {
     return create(System.getenv());
   }
 
-  /** Creates a store that takes its S3 configuration from {@code environment}. */
+  /** Creates a store that takes the configuration of its providers from {@code environment}. */
   public static Stores create(Map<String, String> environment) {
     return new Stores(environment);
   }
@@ -125,8 +123,8 @@ public final class Stores implements Store, AutoCloseable {
 
   @Override
   public void restrictToOwner(String directoryUri) {
-    if (directoryUri.startsWith(Uris.FILE_PREFIX)) {
-      fileStore.restrictToOwner(directoryUri);
+    if (Uris.isLocal(directoryUri)) {
+      selectStore(directoryUri).restrictToOwner(directoryUri);
     }
   }
 
@@ -157,28 +155,33 @@ public final class Stores implements Store, AutoCloseable {
 
   @Override
   public void close() {
-    if (s3Store != null) {
-      s3Store.close();
+    for (Store store : storesByProvider.values()) {
+      if (store instanceof StoreProvider.CloseableStore closeable) {
+        closeable.close();
+      }
     }
-  }
-
-  private synchronized Store openS3Store() {
-    if (s3Store == null) {
-      s3Store = new S3Store(environment, metrics, S3Store.Timeouts.DEFAULT);
-    }
-    return s3Store;
   }
 
   private Store selectStore(String uri) {
-    if (uri.startsWith(Uris.FILE_PREFIX)) {
-      return fileStore;
+    StoreProvider provider = StoreRegistry.findProvider(uri);
+    if (provider == null || !uri.startsWith(StoreRegistry.getCanonicalPrefix(provider))) {
+      throw new LinealException(
+          ErrorCode.STORE_UNSUPPORTED,
+          "URI '%s' does not start with %s".formatted(uri, StoreRegistry.formatSchemes()));
     }
-    if (uri.startsWith(Uris.S3_PREFIX)) {
-      Store store = s3Store;
-      return store != null ? store : openS3Store();
+    Store store = storesByProvider.get(provider);
+    return store != null ? store : openStore(provider);
+  }
+
+  /** Locks only the provider, so that a slow SDK delays no request to another store. */
+  private Store openStore(StoreProvider provider) {
+    synchronized (provider) {
+      Store store = storesByProvider.get(provider);
+      if (store == null) {
+        store = provider.openStore(environment, metrics);
+        storesByProvider.put(provider, store);
+      }
+      return store;
     }
-    throw new LinealException(
-        ErrorCode.STORE_UNSUPPORTED,
-        "URI '%s' does not start with file:// or s3://".formatted(uri));
   }
 }

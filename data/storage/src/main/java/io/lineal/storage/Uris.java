@@ -10,14 +10,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Object URIs: {@code file:///absolute/path} or {@code s3://bucket/key}. As in Iceberg metadata,
- * the path is literal text without percent-encoding.
+ * Object URIs: {@code file:///absolute/path} or {@code SCHEME://bucket/key}. As in Iceberg
+ * metadata, the path is literal text without percent-encoding.
  */
 public final class Uris {
-  public static final String FILE_PREFIX = "file://";
-  public static final String S3_PREFIX = "s3://";
+  public static final String LOCAL_ROOT_URI = "file:///";
+
+  private static final String FILE_PREFIX = "file://";
 
   private static final Pattern SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]+):(?=/)");
+  private static final Pattern LOCAL_LOCATION =
+      Pattern.compile("(?i)(?=.)(file:(//localhost|//)?)?(/|/[^/].*)?");
+  private static final Pattern BUCKET_LOCATION = Pattern.compile("([^:/]+://)[^/]+(/|/[^/].*)?");
 
   private Uris() {}
 
@@ -43,30 +47,36 @@ public final class Uris {
       return convertToUri(Path.of(location));
     }
     String remainder = location.substring(scheme.end());
-    return switch (scheme.group(1).toLowerCase(Locale.ROOT)) {
-      case "file" -> {
-        String path = remainder.replaceFirst("^//localhost/", "/");
-        if (path.matches("//[^/].*")) {
-          throw createInvalidLocationException(location, "a file URI starts with file:///");
-        }
-        yield convertToUri(Path.of(path));
+    String prefix = scheme.group(1).toLowerCase(Locale.ROOT) + "://";
+    StoreProvider provider = StoreRegistry.findProvider(prefix);
+    if (provider == null) {
+      throw new LinealException(
+          ErrorCode.STORE_UNSUPPORTED,
+          "Unsupported scheme '%s' in '%s'; use a local path, %s"
+              .formatted(scheme.group(1), location, StoreRegistry.formatSchemes()));
+    }
+    if (isLocal(prefix)) {
+      String path = remainder.replaceFirst("^//localhost/", "/");
+      if (path.matches("//[^/].*")) {
+        throw createInvalidLocationException(location, "a file URI starts with file:///");
       }
-      case "s3", "s3a", "s3n" -> {
-        if (!remainder.matches("//[^/].*")) {
-          throw createInvalidLocationException(location, "an S3 URI starts with s3://BUCKET");
-        }
-        yield S3_PREFIX + remainder.substring(2).replaceFirst("/+$", "");
-      }
-      default ->
-          throw new LinealException(
-              ErrorCode.STORE_UNSUPPORTED,
-              "Unsupported scheme '%s' in '%s'; use a local path, file:// or s3://"
-                  .formatted(scheme.group(1), location));
-    };
+      return convertToUri(Path.of(path));
+    }
+    String canonicalPrefix = StoreRegistry.getCanonicalPrefix(provider);
+    if (!remainder.matches("//[^/].*")) {
+      throw createInvalidLocationException(
+          location, "its URI starts with " + canonicalPrefix + "BUCKET");
+    }
+    return canonicalPrefix + remainder.substring(2).replaceFirst("/+$", "");
   }
 
   public static String convertToUri(Path path) {
-    return FILE_PREFIX + normalizePath(path);
+    return formatUri(normalizePath(path));
+  }
+
+  /** Unlike {@link #convertToUri}, keeps an absolute path as it is. */
+  public static String formatUri(Path absolutePath) {
+    return FILE_PREFIX + absolutePath;
   }
 
   /**
@@ -123,6 +133,59 @@ public final class Uris {
 
   /** Returns whether the bytes of the normalized {@code uri} cross a network. */
   public static boolean isRemote(String uri) {
-    return !uri.startsWith("file:");
+    return !isLocal(uri);
+  }
+
+  /** Abbreviates {@link StoreCapability#LOCAL_FILES}. */
+  public static boolean isLocal(String uri) {
+    return hasCapability(uri, StoreCapability.LOCAL_FILES);
+  }
+
+  /** Returns false for a URI that no store serves. */
+  public static boolean hasCapability(String uri, StoreCapability capability) {
+    StoreProvider provider = StoreRegistry.findProvider(uri);
+    return provider != null && provider.getCapabilities().contains(capability);
+  }
+
+  /** Returns whether a location of Iceberg metadata is absolute, and some store serves it. */
+  public static boolean isSupportedLocation(String location) {
+    Matcher bucket = BUCKET_LOCATION.matcher(location);
+    String prefix = bucket.matches() ? bucket.group(1).toLowerCase(Locale.ROOT) : "";
+    return LOCAL_LOCATION.matcher(location).matches()
+        || (StoreRegistry.findProvider(prefix) != null && isRemote(prefix));
+  }
+
+  /** Gives a location the canonical scheme of its store: {@code s3a://b} becomes {@code s3://b}. */
+  public static String replaceAlias(String location) {
+    StoreProvider provider = StoreRegistry.findProvider(location);
+    return provider == null ? location : replaceScheme(location, provider.getSchemes().getFirst());
+  }
+
+  /** Gives {@code uri} the scheme of {@code otherLocation}, if both are in one kind of store. */
+  public static String applyAlias(String uri, String otherLocation) {
+    StoreProvider provider = StoreRegistry.findProvider(uri);
+    return provider != null && provider.equals(StoreRegistry.findProvider(otherLocation))
+        ? replaceScheme(uri, otherLocation.substring(0, otherLocation.indexOf(':')))
+        : uri;
+  }
+
+  /** Returns the path of a local URI, and any other with its store's first alias. */
+  public static String formatHadoopLocation(String uri) {
+    if (isLocal(uri)) {
+      return uri.substring(FILE_PREFIX.length());
+    }
+    StoreProvider provider = StoreRegistry.findProvider(uri);
+    return provider == null || provider.getSchemes().size() == 1
+        ? uri
+        : replaceScheme(uri, provider.getSchemes().get(1));
+  }
+
+  /** Returns a valid remote URI, for a preview or a {@link MemoryStore} that never contacts it. */
+  public static String formatPlaceholderUri(String bucketAndKey) {
+    return "s3://" + bucketAndKey;
+  }
+
+  private static String replaceScheme(String uri, String scheme) {
+    return scheme + uri.substring(uri.indexOf(':'));
   }
 }

@@ -29,8 +29,8 @@ final class VolumeChecks {
 
   /** Returns the check of the innermost volume above {@code uri}. */
   Optional<IdentityCheck> findCheck(String uri) {
-    String directoryUri = uri.startsWith(Uris.FILE_PREFIX) ? Volumes.getParentUri(uri) : "";
-    if (directoryUri.length() <= Uris.FILE_PREFIX.length()) {
+    String directoryUri = Uris.isLocal(uri) ? Volumes.getParentUri(uri) : "";
+    if (directoryUri.length() < Uris.LOCAL_ROOT_URI.length()) {
       return Optional.empty();
     }
     return checksByDirectoryUri

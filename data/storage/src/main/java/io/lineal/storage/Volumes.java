@@ -145,7 +145,7 @@ public final class Volumes {
    * that has no file system mounted on it.
    */
   public static boolean resemblesMountPoint(String directoryUri) {
-    Path path = directoryUri.startsWith(Uris.FILE_PREFIX) ? Uris.convertToPath(directoryUri) : null;
+    Path path = Uris.isLocal(directoryUri) ? Uris.convertToPath(directoryUri) : null;
     while (path != null && !Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
       path = path.getParent();
     }

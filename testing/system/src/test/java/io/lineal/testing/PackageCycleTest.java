@@ -30,7 +30,6 @@ class PackageCycleTest {
           "format.deletes -> format",
           "planner.stage -> planner",
           "storage -> storage.file",
-          "storage -> storage.s3",
           "table.catalog -> table.catalog.directory",
           "table.catalog -> table.catalog.rest",
           "table.catalog.rest -> table.commit",

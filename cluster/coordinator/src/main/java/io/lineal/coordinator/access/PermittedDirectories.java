@@ -49,7 +49,7 @@ final class PermittedDirectories {
 
   /** A table's many files cost one system call each. */
   private String resolveLinks(String uri) {
-    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(uri)) {
       return uri;
     }
     Path path = Uris.convertToPath(uri);

@@ -73,7 +73,7 @@ public final class CommitExecutor {
     executeCommitTask(
         "probe",
         check.job(),
-        Stream.of(Uris.FILE_PREFIX),
+        Stream.of(Uris.LOCAL_ROOT_URI),
         () -> runWriteStep(check.job(), true, () -> volumeTasks.checkVolumes(check)));
   }
 

@@ -39,7 +39,7 @@ public final class RunLock implements AutoCloseable {
   /** A run on S3 has its lock on its own machine, where only runs of that machine see it. */
   public static Path getLockPath(String runUri) {
     String name = "lineal-run-" + Uris.getFileName(runUri) + SUFFIX;
-    return runUri.startsWith(Uris.FILE_PREFIX)
+    return Uris.isLocal(runUri)
         ? Uris.convertToPath(runUri).resolve(name)
         : Path.of(System.getProperty("java.io.tmpdir"), name);
   }

@@ -98,7 +98,7 @@ final class WriteProbe {
 
   /** A local table that a job creates may have no directory yet. */
   private static String selectDirectory(String tableUri) {
-    return tableUri.startsWith(Uris.FILE_PREFIX) && Files.notExists(Uris.convertToPath(tableUri))
+    return Uris.isLocal(tableUri) && Files.notExists(Uris.convertToPath(tableUri))
         ? tableUri.substring(0, tableUri.lastIndexOf('/'))
         : tableUri;
   }
@@ -112,7 +112,7 @@ final class WriteProbe {
 
   /** A directory that a probe had created would look like a mount point to the next one. */
   private static String selectExistingDirectory(String directoryUri) {
-    if (!directoryUri.startsWith(Uris.FILE_PREFIX) || !isInVolume(directoryUri)) {
+    if (Uris.isRemote(directoryUri) || !isInVolume(directoryUri)) {
       return directoryUri;
     }
     Path path = Uris.convertToPath(directoryUri);
@@ -127,7 +127,7 @@ final class WriteProbe {
       mounts.checkMounted(directory.uri());
       // A missing or empty directory may be a mount point, below which nothing must be written.
       if (!directory.mayBeEmpty()
-          && directory.uri().startsWith(Uris.FILE_PREFIX)
+          && Uris.isLocal(directory.uri())
           && store.listDirectory(directory.uri()).directoryUris().isEmpty()
           && !isInVolume(directory.uri())) {
         return Result.FAILED;

@@ -99,7 +99,7 @@ public final class MovedState {
   /** Returns whether the job's root was a local state directory, and has no log now. */
   private static boolean isRootMoved(JobSubmission job) {
     try {
-      return job.rootUri().startsWith(Uris.FILE_PREFIX)
+      return Uris.isLocal(job.rootUri())
           && job.rootUri().equals(JobAttachment.decodeText(job.attachment()).stateUri())
           && Files.notExists(Uris.convertToPath(new StateLayout(job.rootUri()).getLogDirectory()));
     } catch (UncheckedIOException _) {

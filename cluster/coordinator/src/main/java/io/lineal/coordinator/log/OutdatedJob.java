@@ -8,6 +8,7 @@ import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
+import io.lineal.storage.Uris;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,9 +38,9 @@ public record OutdatedJob(
       List.of(
           uri -> uri,
           uri -> uri + "/",
-          uri -> uri.replaceFirst("^file://", "").replaceFirst("^s3:", "s3a:"),
-          uri -> uri.replaceFirst("^file://", "").replaceFirst("^s3:", "s3a:") + "/",
-          uri -> uri.replaceFirst("^file://", ""));
+          uri -> Uris.formatHadoopLocation(uri),
+          uri -> Uris.formatHadoopLocation(uri) + "/",
+          uri -> Uris.isLocal(uri) ? Uris.formatHadoopLocation(uri) : uri);
 
   JobSubmission getOutline() {
     return ((LogRecord.JobSubmitted) records.getFirst()).submission();

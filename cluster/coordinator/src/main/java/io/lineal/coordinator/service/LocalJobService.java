@@ -98,9 +98,7 @@ public final class LocalJobService implements SessionJobService {
    */
   public static void writeCheckpointProbe(CoordinatorConfig config, Store store) {
     String uri = config.checkpointUri();
-    if (uri != null
-        && uri.startsWith(Uris.FILE_PREFIX)
-        && !ConditionalWrites.hasProbe(store, uri)) {
+    if (uri != null && Uris.isLocal(uri) && !ConditionalWrites.hasProbe(store, uri)) {
       ConditionalWrites.verifyPutIfAbsent(store, uri);
     }
   }

@@ -54,8 +54,7 @@ public final class OwnerLiveness {
     int runIndex = stateUri.lastIndexOf(CoordinatorConfig.RUN_DIRECTORY);
     // A run deletes its own directory when it ends.
     String lastingUri = runIndex < 0 ? stateUri : stateUri.substring(0, runIndex);
-    if (!stateUri.startsWith(Uris.FILE_PREFIX)
-        || !Files.notExists(Uris.convertToPath(lastingUri))) {
+    if (Uris.isRemote(stateUri) || !Files.notExists(Uris.convertToPath(lastingUri))) {
       return isAlive(store, stateUri);
     }
     long minTimeMillis =

@@ -30,12 +30,11 @@ public final class ServerExecutors {
     // Finding the mount of a local table could hang, so its parent directory stands for it.
     Stream<String> servers =
         tableUris
-            .map(
-                uri -> uri.startsWith(Uris.FILE_PREFIX) ? Uris.FILE_PREFIX : Uris.getServerUri(uri))
+            .map(uri -> Uris.isLocal(uri) ? Uris.LOCAL_ROOT_URI : Uris.getServerUri(uri))
             .distinct()
             .flatMap(
                 server ->
-                    server.equals(Uris.FILE_PREFIX)
+                    Uris.isLocal(server)
                         ? listDirectoryUris(targets).stream()
                             .map(uri -> uri.substring(0, uri.lastIndexOf('/') + 1))
                             .distinct()

@@ -187,9 +187,9 @@ public final class FileStore implements Store {
       if (attributes != null
           && attributes.isDirectory()
           && child.equals(Path.of(child.toString()))) {
-        directoryUris.add(Uris.FILE_PREFIX + child);
+        directoryUris.add(Uris.formatUri(child));
       } else if (attributes != null && !attributes.isOther()) {
-        objects.add(attributes.createObjectInfo(Uris.FILE_PREFIX + child));
+        objects.add(attributes.createObjectInfo(Uris.formatUri(child)));
       }
     }
     objects.sort(Comparator.comparing(ObjectInfo::uri));

@@ -1,16 +1,16 @@
 package io.lineal.storage.s3;
 
-import io.lineal.storage.Uris;
-
 /** The two parts of an {@code s3://} URI. */
 record S3Location(String bucket, String key) {
+  private static final String PREFIX = "s3://";
+
   static S3Location parseUri(String uri) {
-    String[] parts = uri.substring(Uris.S3_PREFIX.length()).split("/", 2);
+    String[] parts = uri.substring(PREFIX.length()).split("/", 2);
     return new S3Location(parts[0], parts.length < 2 ? "" : parts[1]);
   }
 
   @Override
   public String toString() {
-    return Uris.S3_PREFIX + bucket + "/" + key;
+    return PREFIX + bucket + "/" + key;
   }
 }

@@ -2,9 +2,9 @@ package io.lineal.storage.s3;
 
 import io.lineal.storage.DelegatedAccess;
 import io.lineal.storage.ObjectChangedException;
-import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
+import io.lineal.storage.StoreProvider;
 import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.net.URI;
@@ -38,7 +38,7 @@ import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Objects in Amazon S3 or compatible servers. */
-public final class S3Store implements Store, AutoCloseable {
+public final class S3Store implements StoreProvider.CloseableStore {
   /**
    * Limits on waiting for a server.
    *

@@ -88,7 +88,7 @@ final class StagedVersion implements StagedUpdate {
   public void beginCommit() {
     // After a longer check of the files, that of the base would no longer be recent.
     if (catalog instanceof DirectoryCatalog directory
-        && !directory.getAddress().startsWith(Uris.FILE_PREFIX)
+        && Uris.isRemote(directory.getAddress())
         && state.files.hasFewFiles()) {
       earlyReads = directory.startCommit(base);
     }

@@ -142,7 +142,7 @@ public final class InputWriters {
 
   /** A pass that is killed while it archives leaves one, but only in a file system. */
   private static void deleteTemporaryFiles(Store store, String directoryUri) {
-    if (directoryUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isLocal(directoryUri)) {
       store.deleteObjects(
           store.listDirectory(directoryUri).objects().stream()
               .map(Store.ObjectInfo::uri)

@@ -2,6 +2,7 @@ package io.lineal.table.conflict;
 
 import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;
 import io.lineal.transaction.TransactionDirectory;
 import java.time.Instant;
@@ -20,7 +21,8 @@ final class JobTimes {
   static long getEndMillis(Store.ObjectInfo object) {
     long millis = object.modifiedTimeMillis();
     // Amazon S3 truncates the time to seconds.
-    boolean isTruncated = object.uri().startsWith(Uris.S3_PREFIX) && millis % 1000 == 0;
+    boolean isTruncated =
+        Uris.hasCapability(object.uri(), StoreCapability.TRUNCATED_TIMES) && millis % 1000 == 0;
     return millis + (isTruncated ? 1000 : 1);
   }
 
@@ -33,7 +35,7 @@ final class JobTimes {
       Store.ObjectInfo object,
       long beforeMillis,
       long afterMillis) {
-    long lagMillis = object.uri().startsWith(Uris.FILE_PREFIX) ? FILE_CLOCK_LAG_MILLIS : 0;
+    long lagMillis = Uris.isLocal(object.uri()) ? FILE_CLOCK_LAG_MILLIS : 0;
     if (beforeMillis > getEndMillis(object) + lagMillis) {
       transaction.claimClockLead(afterMillis - object.modifiedTimeMillis());
     }

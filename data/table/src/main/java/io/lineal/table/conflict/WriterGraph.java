@@ -242,7 +242,7 @@ public final class WriterGraph {
                 root.otherScans.stream().map(TableScan::getTableLocation),
                 root.views.reads().stream()
                     .flatMap(read -> Stream.ofNullable(read.announcementRoot())))
-            .anyMatch(uri -> uri.startsWith(Uris.FILE_PREFIX))
+            .anyMatch(Uris::isLocal)
         ? values.stream().map(function).toList()
         : values.stream()
             .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, function))

@@ -26,7 +26,7 @@ public record ExportDirectory(Store store, String uri) {
   private static final Pattern CATALOG_OBJECT =
       Pattern.compile("(_view-.+|_namespace)\\.v\\d+\\.json");
 
-  private static final Pattern BELOW_ROOT = Pattern.compile("(file://|s3://[^/]+)(/[^/]+)+");
+  private static final Pattern BELOW_ROOT = Pattern.compile("\\w+://[^/]*(/[^/]+)+");
   private static final Pattern PARTITION_NAME = Pattern.compile("(?s)[^=]+=.*");
 
   /** Spark's uncommitted files, and the staging table of an export to one partition. */
@@ -137,14 +137,13 @@ public record ExportDirectory(Store store, String uri) {
   }
 
   public boolean isAtomicallyReplaceable() {
-    return uri.startsWith(Uris.FILE_PREFIX)
-        && DirectoryExchange.canReplace(Uris.convertToPath(uri));
+    return Uris.isLocal(uri) && DirectoryExchange.canReplace(Uris.convertToPath(uri));
   }
 
   /** Credentials for the destination need not permit a listing of its ancestors. */
   private boolean hasMetadata(String directoryUri) {
     try {
-      return !directoryUri.equals("s3://metadata")
+      return !directoryUri.equals(Uris.getServerUri(directoryUri))
           && store.listDirectory(directoryUri).objects().stream()
               .anyMatch(object -> object.uri().endsWith(".metadata.json"));
     } catch (LinealException e) {

@@ -50,7 +50,7 @@ public final class ExportPaths {
       return;
     }
     List<String> directories = listDirectories(store, format, request.files());
-    boolean isLocal = exportUri.startsWith(Uris.FILE_PREFIX);
+    boolean isLocal = Uris.isLocal(exportUri);
     int maxBytes =
         (isLocal ? MAX_LOCAL_PATH_BYTES - ATTEMPT_PREFIX_BYTES : MAX_KEY_BYTES)
             - countBytes(exportUri.replaceFirst("^\\w+://[^/]*", ""))
@@ -76,7 +76,7 @@ public final class ExportPaths {
       ExportDirectory destination, ExportFormat format, OutputFiles files) {
     if (format.mode() == ExportFormat.Mode.REPLACE
         || format.partitionNames().isEmpty()
-        || !destination.uri().startsWith(Uris.FILE_PREFIX)) {
+        || Uris.isRemote(destination.uri())) {
       return;
     }
     for (String directory : listDirectories(destination.store(), format, files)) {

@@ -123,7 +123,7 @@ public final class ReplaceableFiles {
    */
   private long computeFingerprint(Store.ObjectInfo object) {
     String version =
-        object.uri().startsWith(Uris.FILE_PREFIX)
+        Uris.isLocal(object.uri())
             ? Long.toString(object.modifiedTimeMillis())
             : ExportPaths.findExportId(object.uri()) == null ? object.version() : "";
     return Hashing.murmur3_128()

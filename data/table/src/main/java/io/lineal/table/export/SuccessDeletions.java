@@ -41,7 +41,7 @@ final class SuccessDeletions {
     hasDeleted = true;
     answeredRecordUris.remove(recordUri);
     store.deleteObjects(List.of(successUri));
-    if (successUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isLocal(successUri)) {
       answeredRecordUris.add(recordUri);
     }
   }

@@ -88,7 +88,7 @@ public final class FileLister {
       return new TableListing(DirectoryFiles.groupFiles(firstFiles), tree);
     }
     // Local files must be compared with each other, because links can repeat them.
-    return rootUri.startsWith(Uris.FILE_PREFIX)
+    return Uris.isLocal(rootUri)
         ? null
         : new TableListing(listRemoteDirectory(rootUri, "", true), null);
   }
@@ -148,7 +148,7 @@ public final class FileLister {
     String rootUri = Globs.unescapeText(String.join("/", segments.subList(0, literalCount))) + "/";
     List<String> globSegments = segments.subList(literalCount, segments.size());
     List<ListedFile> files = listDataFiles(rootUri, globSegments, matchesHidden);
-    if (!rootUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(rootUri)) {
       return files;
     }
     checkMounts(rootUri, globSegments);
@@ -173,7 +173,7 @@ public final class FileLister {
   void checkMounts(String rootUri, List<String> globSegments) {
     RestoreMarkers.checkAncestors(rootUri);
     Set<String> missingMountPoints =
-        rootUri.startsWith(Uris.FILE_PREFIX) ? mounts.findMissingMountPoints() : Set.of();
+        Uris.isLocal(rootUri) ? mounts.findMissingMountPoints() : Set.of();
     if (!missingMountPoints.isEmpty()) {
       checkMounts(rootUri, globSegments, missingMountPoints);
     }

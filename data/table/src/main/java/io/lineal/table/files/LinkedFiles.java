@@ -56,7 +56,7 @@ public final class LinkedFiles {
 
   /** Returns the URI of an entry's target, and refuses an entry whose rows cannot be reached. */
   static String resolveLinks(String uri) {
-    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(uri)) {
       return uri;
     }
     Path path = Uris.convertToPath(uri);
@@ -85,10 +85,10 @@ public final class LinkedFiles {
   private static String findLastOwnUri(String entryUri, Set<String> ownUris) {
     String lastUri = entryUri;
     for (String uri = entryUri;
-        uri.startsWith(Uris.FILE_PREFIX) && Files.isSymbolicLink(Uris.convertToPath(uri)); ) {
+        Uris.isLocal(uri) && Files.isSymbolicLink(Uris.convertToPath(uri)); ) {
       Path link = Uris.convertToPath(uri);
       try {
-        uri = resolveParent(Uris.FILE_PREFIX + link.resolveSibling(Files.readSymbolicLink(link)));
+        uri = resolveParent(Uris.formatUri(link.resolveSibling(Files.readSymbolicLink(link))));
       } catch (IOException e) {
         throw new LinealException(
             ErrorCode.INPUT_CHANGED, "Cannot read the symbolic link " + link + ": " + e, e);

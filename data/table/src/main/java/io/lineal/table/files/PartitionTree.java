@@ -1,6 +1,7 @@
 package io.lineal.table.files;
 
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,7 +62,7 @@ final class PartitionTree {
     int depth = tree.levelPrefixes.size();
     if (depth == 0
         || tree.firstFile.getDirectoryPath().indexOf('=', tree.getFirstLeaf().length()) >= 0
-        || (!rootUri.startsWith(Uris.FILE_PREFIX)
+        || (Uris.hasCapability(rootUri, StoreCapability.RECURSIVE_LISTING)
             && countDirectories(firstFiles, depth - 1)
                 > 2 * RecursiveLister.MAX_DIRECTORIES_PER_PAGE)) {
       return null;
@@ -148,7 +149,7 @@ final class PartitionTree {
   }
 
   private List<DirectoryFiles> listFiles(String path) {
-    if (!rootUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.hasCapability(rootUri, StoreCapability.RECURSIVE_LISTING)) {
       return lister.listRemoteDirectory(rootUri, path, false);
     }
     List<FileLister.ListedFile> files =
@@ -192,7 +193,7 @@ final class PartitionTree {
   private <T> List<T> listAcrossOutage(Supplier<List<T>> listing, Function<T, String> getPath) {
     Map<String, T> entries = new TreeMap<>();
     listing.get().forEach(entry -> entries.put(getPath.apply(entry), entry));
-    if (rootUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isLocal(rootUri)) {
       lister.checkExists(firstFile.object().uri());
       listing.get().forEach(entry -> entries.put(getPath.apply(entry), entry));
     }

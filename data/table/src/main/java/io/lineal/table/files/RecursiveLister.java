@@ -3,6 +3,7 @@ package io.lineal.table.files;
 import io.lineal.core.task.Cancellation;
 import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +84,7 @@ final class RecursiveLister {
 
   /** A file system reads each directory separately anyway. */
   private static boolean isWorthDividing(String prefix, List<Store.ObjectInfo> objects) {
-    return prefix.startsWith(Uris.FILE_PREFIX)
+    return !Uris.hasCapability(prefix, StoreCapability.RECURSIVE_LISTING)
         || objects.stream()
                 .map(object -> object.uri().substring(prefix.length()).split("/", 2)[0])
                 .distinct()

@@ -28,7 +28,7 @@ final class ManifestCache {
 
   /** {@code reader} returns the verified content. It runs outside the cache's locks. */
   static byte[] readManifest(String uri, ManifestFile manifest, Supplier<byte[]> reader) {
-    if (uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isLocal(uri)) {
       return reader.get();
     }
     Key key = new Key(uri, manifest.length(), manifest.snapshotId());

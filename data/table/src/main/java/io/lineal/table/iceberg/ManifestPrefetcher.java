@@ -35,7 +35,7 @@ public final class ManifestPrefetcher {
    * Skips a manifest in a file system, which is read quickly and only through its mount's guard.
    */
   public void prefetchManifest(OutputManifest manifest) {
-    if (!manifest.uri().startsWith(Uris.FILE_PREFIX) && manifest.length() <= maxBytes) {
+    if (Uris.isRemote(manifest.uri()) && manifest.length() <= maxBytes) {
       executor.execute(() -> readManifest(manifest));
     }
   }

@@ -10,7 +10,7 @@ public final class TableLocations {
 
   /** Resolves the symbolic links in the part of a file URI that exists. */
   public static String resolveLinks(String uri) {
-    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(uri)) {
       return uri;
     }
     Path path = Uris.convertToPath(uri);
@@ -24,16 +24,13 @@ public final class TableLocations {
     }
   }
 
-  /** Gives an S3 URI the scheme of the table's location; Hadoop's clients know only {@code s3a}. */
+  /** Gives a URI the scheme of the table's location, which may be all that its readers know. */
   public static String applyScheme(String uri, String tableLocation) {
-    return uri.startsWith(Uris.S3_PREFIX) && tableLocation.matches("s3[an]://.*")
-        ? tableLocation.substring(0, "s3a://".length()) + uri.substring(Uris.S3_PREFIX.length())
-        : uri;
+    return Uris.applyAlias(uri, tableLocation);
   }
 
   public static boolean isSupported(String location) {
-    return location.matches("(?i)(file:(//localhost|//)?|s3[an]?://[^/]+)?(/|/[^/].*)?")
-        && !location.isEmpty();
+    return Uris.isSupportedLocation(location);
   }
 
   /** {@code location} is spelled as in Iceberg metadata, and may be in an unsupported store. */

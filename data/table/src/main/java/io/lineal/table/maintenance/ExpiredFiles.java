@@ -221,7 +221,7 @@ public final class ExpiredFiles {
   private void retainFile(ExpiredRecords records, String uri) {
     records.addRetainedFile(uri);
     String directoryUri = JobRecords.getDirectoryUri(uri);
-    if (uri.startsWith(Uris.FILE_PREFIX)
+    if (Uris.isLocal(uri)
         && retainedDirectoryUris.add(directoryUri)
         && Volumes.resemblesMountPoint(directoryUri)) {
       throw new LinealException(

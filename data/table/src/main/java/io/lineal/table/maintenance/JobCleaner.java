@@ -318,8 +318,8 @@ public final class JobCleaner {
 
   private static boolean hasFile(String directoryUri, String uri) {
     return uri.startsWith(directoryUri + "/")
-        || (uri.startsWith(Uris.FILE_PREFIX)
-            && directoryUri.startsWith(Uris.FILE_PREFIX)
+        || (Uris.isLocal(uri)
+            && Uris.isLocal(directoryUri)
             && Files.exists(Uris.convertToPath(directoryUri).resolve(Uris.getFileName(uri))));
   }
 

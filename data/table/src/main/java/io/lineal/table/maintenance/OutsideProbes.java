@@ -31,7 +31,7 @@ final class OutsideProbes {
         directoryUris.add(target.dataLocation());
       }
       // A local table that has no directory yet is probed in its parent.
-      if (target.location().startsWith(Uris.FILE_PREFIX)) {
+      if (Uris.isLocal(target.location())) {
         directoryUris.add(Volumes.getParentUri(target.location()));
       }
     }
@@ -45,7 +45,7 @@ final class OutsideProbes {
 
   /** A directory that cannot be listed must not keep a job's cleanup from ending. */
   private static List<String> listProbes(Store store, String directoryUri) {
-    if (directoryUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isLocal(directoryUri)) {
       return listLocalProbes(Uris.convertToPath(directoryUri));
     }
     try {

@@ -59,7 +59,7 @@ public final class OutputVolumes {
   public static List<Volume> pinWarehouse(
       Store store, String warehouse, List<CatalogChange> changes) {
     String uri = TableDefinition.normalizeWarehouse(warehouse);
-    if (!uri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(uri)) {
       return List.of();
     }
     List<String> directoryUris =
@@ -103,7 +103,7 @@ public final class OutputVolumes {
   }
 
   private void pinDirectory(TableTarget target, String directoryUri) {
-    if (!directoryUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(directoryUri)) {
       return;
     }
     MissingMounts.checkMounted(directoryUri);

@@ -285,7 +285,7 @@ final class PlannedSnapshots {
   /** Reads no manifest, so only the commit finds a cherry-pick that conflicts. */
   private void previewOperation(TableMetadata table, SnapshotOperation operation) {
     SnapshotOperator operator =
-        new SnapshotOperator(new MemoryStore(), Uris.FILE_PREFIX + "/" + PLACEHOLDER_LOCATION);
+        new SnapshotOperator(new MemoryStore(), Uris.LOCAL_ROOT_URI + PLACEHOLDER_LOCATION);
     preview = table;
     switch (operation) {
       case SnapshotOperation.CherryPick pick -> {

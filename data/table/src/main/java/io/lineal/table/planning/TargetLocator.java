@@ -39,7 +39,9 @@ final class TargetLocator {
     // A REST catalog can choose another location at each request for a new table.
     if (table.givenLocation == null) {
       table.givenLocation =
-          canLocate ? catalog.resolveWriteLocation(pinned) : Uris.S3_PREFIX + "unknown/" + name;
+          canLocate
+              ? catalog.resolveWriteLocation(pinned)
+              : Uris.formatPlaceholderUri("unknown/" + name);
     }
     String givenLocation = table.givenLocation;
     // A copy of the table finds only files that are named below its location, not by a link to it.

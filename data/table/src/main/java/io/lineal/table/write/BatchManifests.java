@@ -13,6 +13,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.ManifestEncoder;
 import io.lineal.table.iceberg.ManifestPrefetcher;
 import io.lineal.table.iceberg.OutputManifests;
@@ -36,7 +37,7 @@ public final class BatchManifests {
       new TableTarget(
           "preload",
           TableTarget.WriteMode.OVERWRITE,
-          "file:///preload",
+          Uris.LOCAL_ROOT_URI + "preload",
           new TableLayout(List.of(new Field("id", DataType.BIGINT)), Map.of("id", 1), List.of()));
 
   private BatchManifests() {}

@@ -53,7 +53,7 @@ public final class StagedFiles {
     TableTarget target = request.target();
     String prefix = JobLayout.getDataDirectory(target, request.jobId()) + "/";
     Map<String, Long> sizesByName = readManifests(target, () -> loadSizes(prefix));
-    if (prefix.startsWith(Uris.FILE_PREFIX) || sizesByName.size() <= 1) {
+    if (Uris.isLocal(prefix) || sizesByName.size() <= 1) {
       checkEachFile(store, target, prefix, sizesByName);
     } else {
       checkListing(store, target, prefix, sizesByName);

@@ -173,7 +173,7 @@ public final class StagingStore implements Store {
   }
 
   private boolean isBuffered(String uri, long size) {
-    return !uri.startsWith(Uris.FILE_PREFIX)
+    return Uris.isRemote(uri)
         && size <= MAX_OBJECT_BYTES
         && contentsByUri.size() < MAX_OBJECT_COUNT;
   }

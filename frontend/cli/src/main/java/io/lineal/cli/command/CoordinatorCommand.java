@@ -183,7 +183,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
   private static void createStateDirectory(String stateUri) {
     try {
-      if (stateUri.startsWith(Uris.FILE_PREFIX)) {
+      if (Uris.isLocal(stateUri)) {
         StateMounts.checkMount(stateUri);
         Directories.createPrivateDirectory(Uris.convertToPath(stateUri));
       }

@@ -90,7 +90,7 @@ public final class GenerateCommand implements Callable<Integer> {
     }
     GeneratedLogs logs = getLogs();
     String outputUri = Uris.normalizeUri(output);
-    if (!outputUri.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(outputUri)) {
       try {
         return generateTables(logs, outputUri, ExitCodes::reportOutcome);
       } catch (LinealException e) {

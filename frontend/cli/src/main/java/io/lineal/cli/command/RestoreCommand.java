@@ -58,7 +58,7 @@ public final class RestoreCommand implements Runnable {
         roots.keySet().retainAll(selectedNames);
       }
       String stateUri = roots.getOrDefault(Backup.STATE, "");
-      if (!isCheckOnly && stateUri.startsWith(Uris.FILE_PREFIX)) {
+      if (!isCheckOnly && Uris.isLocal(stateUri)) {
         StateMounts.checkMount(stateUri);
       }
       Backup.Summary summary =

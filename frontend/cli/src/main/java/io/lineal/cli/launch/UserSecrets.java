@@ -4,9 +4,8 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.rpc.Secret;
 import io.lineal.storage.Store;
-import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.storage.file.FileStore;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +34,7 @@ public final class UserSecrets {
     Path file = getFile(variable);
     try {
       if (!Files.exists(file)) {
-        Store store = new FileStore(new StoreMetrics());
+        Store store = Stores.create();
         store.restrictToOwner(Uris.convertToUri(getDirectory()));
         store.putIfAbsent(
             Uris.convertToUri(file),

@@ -118,7 +118,7 @@ public final class JobOptions {
         .forEach(locations::add);
     return locations.stream()
         .map(Uris::normalizeUri)
-        .filter(uri -> uri.startsWith(Uris.FILE_PREFIX))
+        .filter(Uris::isLocal)
         .map(Uris::convertToPath)
         .toList();
   }

@@ -150,7 +150,7 @@ record CacheInvalidation(Operation operation) {
   }
 
   void refreshPath(String path) {
-    Set<String> directories = Set.of(Uris.normalizeUri(path.replaceFirst("^s3[an]://", "s3://")));
+    Set<String> directories = Set.of(Uris.normalizeUri(path));
     new Listings(operation.session).refreshPaths(directories);
     discardRows(operation.getId(), directories, Set.of());
   }

@@ -61,7 +61,7 @@ final class FaultTestRun {
     } else if (options.storeKind == FaultTestCommand.StoreKind.MINIO) {
       try (MinioServer minio =
           MinioServer.startServer(options.directory.resolve("minio"), BUCKET)) {
-        runLocally(Uris.S3_PREFIX + BUCKET, minio);
+        runLocally("s3://" + BUCKET, minio);
       }
     } else {
       runLocally(Uris.convertToUri(options.directory.resolve("store")), null);

@@ -142,9 +142,7 @@ final class MaintenanceStream {
 
   private void runExport() {
     int number = ++lastNumber;
-    String sql =
-        EXPORT.formatted(
-            EXPORTED_ROW_COUNT, exportUri, exportUri.startsWith(Uris.FILE_PREFIX), number);
+    String sql = EXPORT.formatted(EXPORTED_ROW_COUNT, exportUri, Uris.isLocal(exportUri), number);
     if (runJob("export", sql) == null) {
       lastExportNumber = number;
     }

@@ -140,7 +140,7 @@ class BackupClockTest {
   private static Object shiftTimes(Object result, LongUnaryOperator clock) {
     return switch (result) {
       case Store.ObjectInfo(String uri, long size, String version, long millis)
-          when uri.startsWith(Uris.S3_PREFIX) ->
+          when uri.startsWith("s3://") ->
           new Store.ObjectInfo(uri, size, version, clock.applyAsLong(millis));
       case Store.DirectoryListing listing ->
           new Store.DirectoryListing(

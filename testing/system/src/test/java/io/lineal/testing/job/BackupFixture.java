@@ -190,9 +190,9 @@ final class BackupFixture implements AutoCloseable {
     Map<String, String> selected = new LinkedHashMap<>(roots);
     selected.keySet().removeIf(name -> names.length > 0 && !List.of(names).contains(name));
     for (String uri : selected.values()) {
-      if (uri.startsWith(Uris.FILE_PREFIX)) {
+      if (Uris.isLocal(uri)) {
         Directories.deleteRecursively(Uris.convertToPath(uri));
-      } else if (uri.startsWith(Uris.S3_PREFIX)) {
+      } else if (uri.startsWith("s3://")) {
         store.deleteObjects(store.listObjects(uri).stream().map(Store.ObjectInfo::uri).toList());
       }
     }

@@ -183,7 +183,7 @@ class RandomBackupTest {
           case 4 -> {
             sums.put(getExportName(), value);
             yield "INSERT OVERWRITE DIRECTORY '%s' USING parquet OPTIONS (atomic %b) %s"
-                .formatted(exportUri, exportUri.startsWith(Uris.FILE_PREFIX), select);
+                .formatted(exportUri, Uris.isLocal(exportUri), select);
           }
           default -> {
             sums.merge("b", value, Long::sum);

@@ -9,6 +9,7 @@ import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.NumberedObjects;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
+import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.MetadataCatalog;
 import io.lineal.table.catalog.SnapshotChanges;
@@ -221,7 +222,7 @@ public final class DirectoryCatalog implements MetadataCatalog {
   private boolean fenceRenames(VersionListing listing, String uri, byte[] content) {
     if (!listing.temporaryUris().isEmpty()) {
       store.deleteObjects(listing.temporaryUris());
-    } else if (!uri.startsWith(Uris.FILE_PREFIX) && listing.hasObject(uri, content.length)) {
+    } else if (Uris.isRemote(uri) && listing.hasObject(uri, content.length)) {
       return true;
     }
     byte[] stored = store.readObject(uri);
@@ -247,7 +248,7 @@ public final class DirectoryCatalog implements MetadataCatalog {
       throw CommitBlockedException.createForMissingTable(location);
     }
     byte[] content = store.readObject(current.metadataFileLocation());
-    if (content != null && location.startsWith(Uris.FILE_PREFIX)) {
+    if (content != null && Uris.isLocal(location)) {
       store.putIfAbsent(current.metadataFileLocation(), content);
     }
     tryUpdateVersionHint();
@@ -321,7 +322,7 @@ public final class DirectoryCatalog implements MetadataCatalog {
   /** Returns the hint's object version, if the store can compare and replace it atomically. */
   private Optional<String> findAtomicHintVersion() {
     try {
-      return location.startsWith(Uris.FILE_PREFIX)
+      return !Uris.hasCapability(location, StoreCapability.ATOMIC_REPLACEMENT)
           ? Optional.empty()
           : Optional.ofNullable(store.findObject(getHintUri())).map(Store.ObjectInfo::version);
     } catch (LinealException _) {

@@ -21,7 +21,7 @@ public final class RecentVersions {
   }
 
   static void recordVersion(String location, long version) {
-    if (!location.startsWith(Uris.FILE_PREFIX)) {
+    if (Uris.isRemote(location)) {
       VERSIONS_BY_LOCATION.put(location, version);
     }
   }

@@ -5,6 +5,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.storage.MemoryStore;
+import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.ChangeContext;
 import io.lineal.table.catalog.IcebergViews;
@@ -189,7 +190,11 @@ public record CatalogImage(String url, List<NamespaceImage> namespaces) {
   /** A restore has no successor that would need the records of its requests. */
   private static ChangeContext createContext() {
     return new ChangeContext(
-        new MemoryStore(), "s3://restore/requests", UUID.randomUUID().toString(), 0, () -> {});
+        new MemoryStore(),
+        Uris.formatPlaceholderUri("restore/requests"),
+        UUID.randomUUID().toString(),
+        0,
+        () -> {});
   }
 
   private static LinealException createRefusal(TableIdentifier identifier) {

@@ -6,6 +6,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.PropertyChange;
+import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
@@ -317,8 +318,9 @@ public final class RestCatalogClient implements CatalogClient {
   public @Nullable String findAnnouncementRoot(ViewMetadata view) {
     String location = view.location();
     boolean isAccessible =
-        location.matches("(file:(//)?)?/[^/].*")
-            || (location.matches("s3[an]?://[^/].*") && !VendedCredentials.isUsedBy(prefixUrl));
+        Uris.isSupportedLocation(location)
+            && !(Uris.hasCapability(location, StoreCapability.DELEGATED_CREDENTIALS)
+                && VendedCredentials.isUsedBy(prefixUrl));
     return isAccessible
         ? JobLayout.getViewAnnouncementRoot(
             Uris.resolveUri(Uris.normalizeUri(location), "metadata"),

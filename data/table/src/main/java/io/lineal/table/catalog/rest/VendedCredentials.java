@@ -9,6 +9,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.DelegatedAccess;
 import io.lineal.storage.DelegatedAccess.Credentials;
+import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;
 import java.time.Duration;
 import java.util.HashMap;
@@ -69,7 +70,7 @@ public final class VendedCredentials implements DelegatedAccess.Source {
 
   private static void registerTable(
       @Nullable String tableUrl, String location, @Nullable String dataLocation) {
-    if (tableUrl == null || !isUsedBy(tableUrl) || !isInS3(location)) {
+    if (tableUrl == null || !isUsedBy(tableUrl) || !acceptsCredentials(location)) {
       return;
     }
     String uri = Uris.normalizeUri(location);
@@ -80,13 +81,13 @@ public final class VendedCredentials implements DelegatedAccess.Source {
             ? known
             : new VendedCredentials(tableUrl, uri);
     DelegatedAccess.setSource(uri, source);
-    if (dataLocation != null && isInS3(dataLocation)) {
+    if (dataLocation != null && acceptsCredentials(dataLocation)) {
       DelegatedAccess.setSource(Uris.normalizeUri(dataLocation), source);
     }
   }
 
-  private static boolean isInS3(String location) {
-    return location.matches("s3[an]?://.*");
+  private static boolean acceptsCredentials(String location) {
+    return Uris.hasCapability(location, StoreCapability.DELEGATED_CREDENTIALS);
   }
 
   /**
@@ -94,7 +95,7 @@ public final class VendedCredentials implements DelegatedAccess.Source {
    */
   public static Map<String, String> addScanOptions(
       Map<String, String> options, TableMetadata table) {
-    if (!isInS3(table.location())
+    if (!acceptsCredentials(table.location())
         || !(DelegatedAccess.findSource(Uris.normalizeUri(table.location()))
             instanceof VendedCredentials source)) {
       return options;
@@ -126,8 +127,7 @@ public final class VendedCredentials implements DelegatedAccess.Source {
             .requestAccess(location, Map.of("X-Iceberg-Access-Delegation", DELEGATION));
     Map<String, JsonNode> configsByPrefix = new HashMap<>(Map.of("", reply.path("config")));
     for (JsonNode entry : reply.path("storage-credentials")) {
-      configsByPrefix.put(
-          entry.path("prefix").asText().replaceFirst("^s3[an]:", "s3:"), entry.path("config"));
+      configsByPrefix.put(Uris.replaceAlias(entry.path("prefix").asText()), entry.path("config"));
     }
     NavigableMap<String, Credentials> credentials = new TreeMap<>();
     long nowMillis = System.currentTimeMillis();
