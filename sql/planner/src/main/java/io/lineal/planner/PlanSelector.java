@@ -1,9 +1,7 @@
 package io.lineal.planner;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.FallbackPlan;
 import io.lineal.core.plan.Settings;
-import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.task.Cancellation;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -14,7 +12,6 @@ import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.optimizer.LateMaterialization;
-import io.lineal.planner.optimizer.Optimizer;
 import io.lineal.planner.optimizer.SharedPlanReduction;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.stage.StagePlanner;
@@ -26,7 +23,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Plans the variants of optimized outputs, and selects the cheapest one and its fallback. */
+/** Plans the variants of optimized outputs, and selects the cheapest one. */
 final class PlanSelector {
   private static final System.Logger LOG = System.getLogger(PlanSelector.class.getName());
 
@@ -38,8 +35,6 @@ final class PlanSelector {
 
   /** From this many looked-up bytes per row, the estimated cost needs no margin. */
   private static final double WIDE_ROW_BYTE_COUNT = 160;
-
-  record Selection(List<StagePlan> stages, @Nullable FallbackPlan fallback) {}
 
   private final List<QueryOutput> outputs;
   private final SourceText source;
@@ -68,50 +63,10 @@ final class PlanSelector {
     originals = Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
   }
 
-  Selection selectPlan() {
-    Selection selection = addFallback(planCheapestStages(Integer.MAX_VALUE));
-    FallbackPlan fallback = selection.fallback();
-    if (fallback == null
-        || !(sharesAcrossCommits(selection.stages()) || sharesAcrossCommits(fallback.stages()))) {
-      return selection;
-    }
-    // A shared stage cannot run again after its first commit, which may have other random values.
-    int firstGroup = selection.stages().getFirst().commitGroup();
-    return fallback.broadcasts().stream().allMatch(input -> input.commitGroup() == firstGroup)
-        ? selection
-        : addFallback(planCheapestStages(firstGroup + 1));
-  }
-
-  private static boolean sharesAcrossCommits(List<StagePlan> stages) {
-    int firstId = stages.getFirst().id();
-    return stages.stream()
-        .anyMatch(
-            stage ->
-                stage.inputs().stream()
-                    .map(input -> stages.get(input.stageId() - firstId))
-                    .anyMatch(producer -> producer.commitGroup() != stage.commitGroup()));
-  }
-
-  private Selection addFallback(PlannedStages first) {
-    if (first.broadcasts().isEmpty()) {
-      return new Selection(first.stages(), null);
-    }
-    try {
-      originals.forEach(SharedPlan::setPlan);
-      List<QueryOutput> partitioned =
-          new Optimizer(registry, factory, settings).partitionMembershipTests(outputs);
-      List<StagePlan> stages = planStages(partitioned, first.stages().size() + 1, 0).stages();
-      return new Selection(first.stages(), new FallbackPlan(stages, first.broadcasts()));
-    } catch (RuntimeException | StackOverflowError e) {
-      logSkippedVariant("the fallback plan", e);
-      return new Selection(first.stages(), null);
-    }
-  }
-
   /** Plans the stages with each permitted degree of late materialization; returns the cheapest. */
-  private PlannedStages planCheapestStages(int firstBoundedGroup) {
+  PlannedStages selectPlan(int firstBoundedGroup) {
     originals.forEach(SharedPlan::setPlan);
-    PlannedStages early = planStages(outputs, 1, firstBoundedGroup);
+    PlannedStages early = planStages(outputs, firstBoundedGroup);
     PlannedStages cheapest = early;
     PlannerSettings.LateMaterialization mode =
         settings.getValue(PlannerSettings.LATE_MATERIALIZATION);
@@ -142,7 +97,7 @@ final class PlanSelector {
           break;
         }
         rowWidth = estimateLookupWidth(lateOutputs);
-        late = planStages(lateOutputs, 1, firstBoundedGroup);
+        late = planStages(lateOutputs, firstBoundedGroup);
       } catch (RuntimeException | StackOverflowError e) {
         if (mode != PlannerSettings.LateMaterialization.AUTO) {
           throw e;
@@ -172,10 +127,8 @@ final class PlanSelector {
         .orElse(1);
   }
 
-  private PlannedStages planStages(
-      List<QueryOutput> variant, int firstStageId, int firstBoundedGroup) {
-    return new StagePlanner(
-            source, registry, factory, settings, context, firstStageId, firstBoundedGroup)
+  private PlannedStages planStages(List<QueryOutput> variant, int firstBoundedGroup) {
+    return new StagePlanner(source, registry, factory, settings, context, 1, firstBoundedGroup)
         .planStages(
             new SharedPlanReduction(registry, factory, settings, context.hasRemoteWorkers())
                 .rewriteOutputs(variant));

@@ -108,7 +108,7 @@ public final class Planner {
     ExpressionFactory factory = createFactory(functions, settings, context);
     ScriptAnalyzer analyzer =
         new ScriptAnalyzer(source, session.withSettings(settings), catalog, registry, factory);
-    PlanSelector.Selection selection =
+    FallbackPlanner.Selection selection =
         limitDepth(
             () -> {
               statements.forEach(analyzer::analyzeStatement);
@@ -122,7 +122,8 @@ public final class Planner {
                           SeededDraws.bindCalls(
                               outputs, analyzer.getGeneratedSeeds(), registry, factory));
               Settings stageSettings = avoidRefutedSpeculation(settings, catalog, context);
-              return new PlanSelector(optimized, source, registry, factory, stageSettings, context)
+              return new FallbackPlanner(
+                      optimized, source, registry, factory, stageSettings, context)
                   .selectPlan();
             });
     Metastore metastore = catalog.findMetastore();

@@ -1,5 +1,6 @@
 package io.lineal.planner;
 
+import io.lineal.core.column.JavaValues;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.file.InputFile;
 import io.lineal.core.plan.Expression;
@@ -14,6 +15,7 @@ import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.functions.FunctionRegistry;
+import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -39,7 +41,15 @@ final class TestCatalog implements Catalog {
 
     @Override
     public ColumnStatistics estimateStatistics(int column) {
-      return new ColumnStatistics(rowCount * 8, distinctCounts.get(column), null, null);
+      DataType type = schema.get(column).type();
+      // The timestamps of a table named events cover the 30 days from 2026-12-01.
+      return type.equals(DataType.TIMESTAMP_NTZ) && name.equals("events")
+          ? new ColumnStatistics(
+              rowCount * 8,
+              null,
+              JavaValues.createLiteral(type, LocalDateTime.of(2026, 12, 1, 0, 0)),
+              JavaValues.createLiteral(type, LocalDateTime.of(2026, 12, 31, 0, 0)))
+          : new ColumnStatistics(rowCount * 8, distinctCounts.get(column), null, null);
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,6 +33,8 @@ final class JoinPlanner {
 
   /** No worker holds a larger join table, so every task would read the whole broadcast again. */
   private static final long MAX_HINTED_BYTE_COUNT = 2L << 30;
+
+  private static final int MAX_ROWS_PER_KEY = 16;
 
   /** An input with a column for each join key. */
   private record Side(
@@ -47,14 +50,36 @@ final class JoinPlanner {
     equalities = EquiCondition.findAll(join);
   }
 
-  /** Returns the input that is broadcast however the other one is partitioned, or null. */
-  @Nullable LogicalNode findTinyInput() {
+  /**
+   * Returns whether an input that is shuffled anyway should be partitioned by the join's keys. The
+   * keys of a small dimension are too few for that, and often skewed.
+   */
+  boolean prefersPartitionedInputs() {
+    Estimate left = context.estimateSize(join.left());
+    Estimate right = context.estimateSize(join.right());
+    double keyCount =
+        Math.min(
+            left.countGroups(Lists.map(equalities, EquiCondition::left)),
+            right.countGroups(Lists.map(equalities, EquiCondition::right)));
+    return !hasSmallBuild()
+        || (!hasTinyBuild()
+            && Math.max(left.rowCount(), right.rowCount()) <= MAX_ROWS_PER_KEY * keyCount);
+  }
+
+  /** Returns whether the join needs no shuffle of its larger input. */
+  private boolean hasSmallBuild() {
+    boolean leftIsBuilt = isLeftBuilt();
+    return hasTinyBuild()
+        || (canBroadcast(leftIsBuilt)
+            && context.broadcasts().isSmall(leftIsBuilt ? join.left() : join.right()));
+  }
+
+  /** Returns whether one input is broadcast however the other one is partitioned. */
+  private boolean hasTinyBuild() {
     boolean leftIsBuilt = isLeftBuilt();
     LogicalNode build = leftIsBuilt ? join.left() : join.right();
     boolean tiny = getByteCount(build) <= TINY_BYTE_COUNT && context.broadcasts().isSmall(build);
-    return canBroadcast(leftIsBuilt) && (tiny || hasHint(build) || equalities.isEmpty())
-        ? build
-        : null;
+    return canBroadcast(leftIsBuilt) && (tiny || hasHint(build) || equalities.isEmpty());
   }
 
   Fragment planJoin(List<ColumnReference> preferredKeys) {
@@ -67,9 +92,8 @@ final class JoinPlanner {
     Side right = createSide(false, Lists.map(keys, EquiCondition::right));
     Side build = leftIsBuilt ? left : right;
     Side probe = leftIsBuilt ? right : left;
-    boolean tiny = findTinyInput() != null;
-    boolean small = canBroadcast(leftIsBuilt) && context.broadcasts().isSmall(build.plan());
-    if (!tiny && !small) {
+    boolean small = hasSmallBuild();
+    if (!small) {
       context
           .laterKeys()
           .announceShuffle(join.left(), Lists.map(equalities, EquiCondition::left), context);
@@ -77,9 +101,9 @@ final class JoinPlanner {
           .laterKeys()
           .announceShuffle(join.right(), Lists.map(equalities, EquiCondition::right), context);
     }
-    Fragment probeInput = planSide(probe, tiny || small ? preferredKeys : getHashKeys(probe));
+    Fragment probeInput = planSide(probe, small ? preferredKeys : getHashKeys(probe));
     Fragment buildInput;
-    if (tiny
+    if (hasTinyBuild()
         || (small && (probeInput.isSingleTask() || !probeInput.isGroupedBy(getHashKeys(probe))))) {
       buildInput = broadcastSide(build);
     } else {

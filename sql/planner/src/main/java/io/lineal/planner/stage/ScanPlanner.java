@@ -20,6 +20,7 @@ import io.lineal.planner.logical.LogicalNode.RowLookup;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.PruningRanges;
 import io.lineal.planner.logical.TableRows;
 import io.lineal.planner.statistics.Estimate;
 import java.util.Collections;

@@ -76,14 +76,14 @@ final class SharedKeys {
       }
       case Join join -> {
         List<EquiCondition> conditions = EquiCondition.findAll(join);
-        LogicalNode tiny = new JoinPlanner(context, join).findTinyInput();
+        boolean partitions = new JoinPlanner(context, join).prefersPartitionedInputs();
         collectKeys(
             join.left(),
-            tiny == null ? selectColumns(Lists.map(conditions, EquiCondition::left)) : keys,
+            partitions ? selectColumns(Lists.map(conditions, EquiCondition::left)) : keys,
             context);
         collectKeys(
             join.right(),
-            tiny == null ? selectColumns(Lists.map(conditions, EquiCondition::right)) : keys,
+            partitions ? selectColumns(Lists.map(conditions, EquiCondition::right)) : keys,
             context);
       }
       default -> plan.getInputs().forEach(input -> collectKeys(input, List.of(), context));

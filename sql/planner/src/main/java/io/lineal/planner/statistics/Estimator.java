@@ -78,7 +78,7 @@ public final class Estimator {
   private Estimate computeUpperBound(LogicalNode plan) {
     return switch (plan) {
       case Scan scan -> raiseDistinctCounts(estimateScan(scan));
-      case Filter filter -> estimateSize(filter.input());
+      case Filter filter -> estimateSize(filter.input()).withRowCount(boundGroups(filter));
       case Join join -> withOutputs(boundJoin(join), join);
       case Explode node -> resizeEstimate(node, input -> input.rowCount() * MAX_ARRAY_LENGTH);
       case Project project ->
@@ -195,15 +195,40 @@ public final class Estimator {
     boolean threshold =
         filter.input() instanceof Aggregate aggregate
             && filter.conjuncts().stream()
-                .anyMatch(
-                    conjunct ->
-                        Expressions.isCall(conjunct, ">")
-                            && Expressions.usesOnly(conjunct, aggregate.getDefinedColumns())
-                            && ColumnEstimate.toNumber(Expressions.getArguments(conjunct).getLast())
-                                > 1);
+                .anyMatch(conjunct -> findThreshold(conjunct, aggregate.getDefinedColumns()) > 1);
     return threshold
-        ? result.withRowCount(Math.min(result.rowCount(), input.rowCount() * OUTLIER_SELECTIVITY))
+        ? result.withRowCount(
+            Math.min(result.rowCount(), boundGroups(filter) * OUTLIER_SELECTIVITY))
         : result;
+  }
+
+  /** Of n rows, at most n / k groups pass {@code HAVING count(*) >= k}. */
+  private double boundGroups(Filter filter) {
+    double rowCount = estimateSize(filter.input()).rowCount();
+    if (filter.input() instanceof Aggregate aggregate) {
+      List<ColumnReference> counts =
+          Lists.map(
+              Lists.filter(
+                  aggregate.aggregations(), call -> call.signature().name().equals("count")),
+              Aggregation::column);
+      for (Expression conjunct : filter.conjuncts()) {
+        double threshold = findThreshold(conjunct, counts);
+        if (threshold > 1
+            && Expressions.getArguments(conjunct).getFirst() instanceof ColumnReference) {
+          rowCount = Math.min(rowCount, estimateSize(aggregate.input()).rowCount() / threshold);
+        }
+      }
+    }
+    return rowCount;
+  }
+
+  /** Returns k if {@code predicate} is {@code column > k} or {@code column >= k}, or else NaN. */
+  private static double findThreshold(Expression predicate, List<ColumnReference> columns) {
+    List<Expression> operands = Expressions.getArguments(predicate);
+    return (Expressions.isCall(predicate, ">") || Expressions.isCall(predicate, ">="))
+            && Expressions.usesOnly(predicate, columns)
+        ? ColumnEstimate.toNumber(operands.getLast())
+        : Double.NaN;
   }
 
   private Estimate resizeEstimate(LogicalNode node, ToDoubleFunction<Estimate> rowCount) {

@@ -4,8 +4,11 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.PruningRanges;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** Estimates predicates. Guesses are high, because an underestimate can broadcast a large input. */
@@ -37,6 +40,12 @@ final class FilterEstimator {
     if (!(predicate instanceof Call call)) {
       return scaleRows(input, FLAG_SELECTIVITY);
     }
+    Expression range = new PruningRanges(ZoneOffset.UTC).findRange(call);
+    if (range != null
+        && Expressions.getColumns(range).stream()
+            .allMatch(column -> hasBounds(input.getColumn(column)))) {
+      return applyPredicate(input, range);
+    }
     List<Expression> arguments = call.arguments();
     return switch (call.function()) {
       case "and", Fallibility.PREFILTER -> applyConjuncts(input, arguments);
@@ -58,6 +67,10 @@ final class FilterEstimator {
           scaleRows(input, PATTERN_SELECTIVITY);
       default -> scaleRows(input, DEFAULT_SELECTIVITY);
     };
+  }
+
+  private static boolean hasBounds(ColumnEstimate column) {
+    return Double.isFinite(column.maximum() - column.minimum());
   }
 
   private static double getSelectivity(Estimate input, Expression predicate) {
@@ -96,9 +109,7 @@ final class FilterEstimator {
     }
     ColumnEstimate column = input.getColumn(operands.getFirst());
     double span = column.maximum() - column.minimum();
-    if (!(operands.getFirst() instanceof ColumnReference reference)
-        || Double.isNaN(bound)
-        || !Double.isFinite(span)) {
+    if (Double.isNaN(bound) || !hasBounds(column)) {
       return scaleRows(
           input, operands.getLast() instanceof Literal ? RANGE_SELECTIVITY : DEFAULT_SELECTIVITY);
     }
@@ -111,8 +122,10 @@ final class FilterEstimator {
         span <= 0
             ? 1
             : Math.max((narrowed.maximum() - narrowed.minimum()) / span, 1 / column.domainSize());
-    return scaleRows(input, fraction)
-        .withColumn(reference, narrowed.withDomainSize(column.domainSize() * fraction));
+    Estimate result = scaleRows(input, fraction);
+    return operands.getFirst() instanceof ColumnReference reference
+        ? result.withColumn(reference, narrowed.withDomainSize(column.domainSize() * fraction))
+        : result;
   }
 
   private static Estimate scaleRows(Estimate input, double selectivity) {

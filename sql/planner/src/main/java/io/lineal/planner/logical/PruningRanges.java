@@ -1,11 +1,10 @@
-package io.lineal.planner.stage;
+package io.lineal.planner.logical;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
-import io.lineal.planner.logical.Expressions;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -67,7 +66,8 @@ public record PruningRanges(ZoneId zone) {
     return range == null ? call : Expressions.combineConjuncts(List.of(call, range));
   }
 
-  private @Nullable Expression findRange(Call call) {
+  /** Returns comparisons of a column with constants that follow from {@code call}, or null. */
+  public @Nullable Expression findRange(Call call) {
     List<Expression> arguments = call.arguments();
     String mirrored = MIRRORED_OPERATORS.get(call.function());
     if (mirrored != null) {
