@@ -28,9 +28,9 @@ public class ManifestCommitProtocol extends FileCommitProtocol implements Serial
     /** Like Lineal's data files, these are named so that they rotate over the bucket's servers. */
     @Override
     public String newTaskTempFile(TaskAttemptContext context, Option<String> partitionDirectory, FileNameSpec name) {
-        int serverIndex = context.getTaskAttemptID().getTaskID().getId() % StoreFileSystem.STORE.getServerCount(directoryUri);
+        int serverIndex = context.getTaskAttemptID().getTaskID().getId() % StoreFileSystem.STORE.locateObject(directoryUri).getServerCount();
         taskFileUris.add(Stream.generate(() -> directoryUri + "/" + UUID.randomUUID() + name.suffix())
-                .filter(uri -> StoreFileSystem.STORE.getServerIndex(uri) == serverIndex).findFirst().orElseThrow());
+                .filter(uri -> StoreFileSystem.STORE.locateObject(uri).getServerIndex() == serverIndex).findFirst().orElseThrow());
         return taskFileUris.getLast();
     }
 

@@ -3,8 +3,8 @@ package io.lineal.backup;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.MissingMounts;
 import io.lineal.storage.Store;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.rest.CatalogImage;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.location.TableLocations;
@@ -82,7 +82,7 @@ public final class Backup {
 
   /** Throws STORE_UNAVAILABLE for a directory whose mount is missing. */
   static boolean isEmpty(Store store, String uri) {
-    MissingMounts.checkMounted(uri);
+    VolumeGuard.checkProcessMounts(uri);
     Store.DirectoryListing listing = store.listDirectory(uri);
     // A new file system has lost+found, and the S3 console writes a marker for a new directory.
     return listing.objects().stream().allMatch(object -> object.uri().endsWith("/"))

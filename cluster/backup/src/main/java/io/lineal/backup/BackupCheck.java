@@ -5,7 +5,6 @@ import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import io.lineal.table.catalog.directory.DirectoryCatalog;
 import io.lineal.table.catalog.directory.DroppedTables;
 import io.lineal.table.iceberg.MarkerProperties;
@@ -98,7 +97,7 @@ final class BackupCheck {
   /** A standalone run that has ended since has deleted the object that leads to its outcome. */
   void checkStandaloneKeys() {
     for (String uri : cut.getLaterUris()) {
-      StateLayout layout = new StateLayout(Volumes.getParentUri(Volumes.getParentUri(uri)));
+      StateLayout layout = new StateLayout(Uris.getParentUri(Uris.getParentUri(uri)));
       String name = Uris.getFileName(uri);
       if (layout.rootUri().endsWith(FileKinds.STANDALONE_DIRECTORY)
           && Sources.isInDirectory(uri, layout.getHistoryDirectory())
@@ -153,7 +152,7 @@ final class BackupCheck {
 
   private @Nullable String findAlias(String uri) {
     String directoryUri =
-        directoriesByRealUri.get().get(TableLocations.resolveLinks(Volumes.getParentUri(uri)));
+        directoriesByRealUri.get().get(TableLocations.resolveLinks(Uris.getParentUri(uri)));
     return directoryUri == null ? null : Uris.resolveUri(directoryUri, Uris.getFileName(uri));
   }
 

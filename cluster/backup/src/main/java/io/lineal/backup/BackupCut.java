@@ -3,7 +3,6 @@ package io.lineal.backup;
 import com.google.common.collect.Maps;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -101,10 +100,10 @@ final class BackupCut {
    */
   private void checkTablesRemain() {
     for (Store.ObjectInfo object : laterObjects.values()) {
-      String directoryUri = Volumes.getParentUri(object.uri());
+      String directoryUri = Uris.getParentUri(object.uri());
       if (object.size() == 0 && Uris.getFileName(directoryUri).equals("metadata")) {
         throw new ConcurrentChangeException(
-            Volumes.getParentUri(directoryUri), "was dropped or expired");
+            Uris.getParentUri(directoryUri), "was dropped or expired");
       }
     }
   }

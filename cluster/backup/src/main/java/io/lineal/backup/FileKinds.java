@@ -2,7 +2,6 @@ package io.lineal.backup;
 
 import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import io.lineal.table.export.ExportDirectory;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -69,7 +68,7 @@ final class FileKinds {
   /** Returns the directories that an export replaces together with the object {@code uri}. */
   static List<String> listExportDirectories(String uri) {
     if (Uris.getFileName(uri).equals(ExportDirectory.SUCCESS_NAME)) {
-      return List.of(Volumes.getParentUri(uri));
+      return List.of(Uris.getParentUri(uri));
     }
     return ExportDirectory.listStagingAndDestination(uri);
   }

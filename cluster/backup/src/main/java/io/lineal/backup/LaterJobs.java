@@ -15,7 +15,6 @@ import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.JobTable;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.MetadataFiles;
 import io.lineal.table.location.TableLocations;
@@ -195,7 +194,7 @@ final class LaterJobs {
     List<String> uris =
         pendingJobs.values().stream()
             .flatMap(job -> job.getSubmission().listTransactionUris().values().stream())
-            .map(uri -> Volumes.getParentUri(Volumes.getParentUri(uri)))
+            .map(uri -> Uris.getParentUri(Uris.getParentUri(uri)))
             .distinct()
             .filter(uri -> !copied.containsFile(uri))
             .flatMap(uri -> tryListLaterUris(uri).stream())
@@ -230,7 +229,7 @@ final class LaterJobs {
   }
 
   private static String parseJobId(String recordUri) {
-    return Uris.getFileName(Volumes.getParentUri(Volumes.getParentUri(recordUri)))
+    return Uris.getFileName(Uris.getParentUri(Uris.getParentUri(recordUri)))
         .replace(JobLayout.JOB_DIRECTORY_PREFIX, "");
   }
 
@@ -238,7 +237,7 @@ final class LaterJobs {
     return uris.stream()
         .filter(LaterJobs::isRecord)
         .distinct()
-        .map(uri -> new TransactionDirectory(store, Volumes.getParentUri(uri)))
+        .map(uri -> new TransactionDirectory(store, Uris.getParentUri(uri)))
         .flatMap(directory -> Stream.ofNullable(directory.findRecord()));
   }
 

@@ -2,11 +2,10 @@ package io.lineal.backup;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.MissingMounts;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
+import io.lineal.storage.file.VolumeGuard;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -57,7 +56,7 @@ record Listing(NavigableMap<String, Store.ObjectInfo> objects, NavigableSet<Stri
   private static Store.DirectoryListing listDirectory(Store store, String uri) {
     Store.DirectoryListing listing = RestoreMarkers.checkListing(store.listDirectory(uri));
     if (!FileKinds.isInJobDirectory(uri + "/")) {
-      MissingMounts.checkMounted(uri);
+      VolumeGuard.checkProcessMounts(uri);
     }
     return listing;
   }
@@ -68,7 +67,7 @@ record Listing(NavigableMap<String, Store.ObjectInfo> objects, NavigableSet<Stri
     }
     if (Uris.isLocal(uri)) {
       directoryUris.add(uri);
-      if (Files.isSymbolicLink(Uris.convertToPath(uri)) && Volumes.resemblesMountPoint(uri)) {
+      if (Files.isSymbolicLink(Uris.convertToPath(uri)) && VolumeGuard.resemblesMountPoint(uri)) {
         throw new LinealException(
             ErrorCode.STORE_UNAVAILABLE,
             "%s is a symbolic link to an empty directory, which may be a mount point. Mount it, or create any file there"

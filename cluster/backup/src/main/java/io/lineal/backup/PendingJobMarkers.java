@@ -6,7 +6,6 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +41,7 @@ final class PendingJobMarkers {
           List<String> endedUris = new ArrayList<>(uris);
           endedUris.removeAll(uris.isEmpty() ? Set.of() : listUris(store, stateUri));
           store.deleteObjects(endedUris);
-          endedUris.forEach(uri -> store.deleteEmptyDirectories(Volumes.getParentUri(uri)));
+          endedUris.forEach(uri -> store.deleteEmptyDirectories(Uris.getParentUri(uri)));
         });
     return uris;
   }

@@ -8,11 +8,10 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.JsonEnvelope;
-import io.lineal.storage.MissingMounts;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.directory.DirectoryCatalog;
 import io.lineal.table.catalog.rest.CatalogImage;
 import io.lineal.table.catalog.rest.RestCatalogClient;
@@ -173,9 +172,9 @@ public final class Restore {
             .flatMap(Optional::stream)
             .toList();
     missingFiles.stream()
-        .map(file -> Volumes.getParentUri(file.uri()))
+        .map(file -> Uris.getParentUri(file.uri()))
         .distinct()
-        .forEach(MissingMounts::checkMounted);
+        .forEach(VolumeGuard::checkProcessMounts);
     return missingFiles;
   }
 

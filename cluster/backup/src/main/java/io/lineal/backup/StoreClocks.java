@@ -6,7 +6,6 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -197,7 +196,7 @@ final class StoreClocks {
   /** Lists the probe, because the reply to a HEAD request has only whole seconds. */
   private long readTime(Map<String, String> probeUrisByClock, String clock) {
     String uri = Objects.requireNonNull(probeUrisByClock.get(clock));
-    String directoryUri = Volumes.getParentUri(uri);
+    String directoryUri = Uris.getParentUri(uri);
     store.putObject(uri, List.of());
     try {
       return store.listObjects(directoryUri).stream()
@@ -218,13 +217,13 @@ final class StoreClocks {
   private Stream<String> streamProbeUris(String directoryUri) {
     IntFunction<String> uris =
         index -> "%s/%s/.lineal-%016x.tmp".formatted(directoryUri, probeDirectoryName, index);
-    return IntStream.range(0, store.getServerCount(uris.apply(0)))
+    return IntStream.range(0, store.locateObject(uris.apply(0)).getServerCount())
         .mapToObj(server -> uris.apply(ObjectPlacement.selectIndex(store, server, uris)));
   }
 
   private String identifyClock(String uri) {
     if (Uris.isRemote(uri)) {
-      return store.getServerName(uri);
+      return store.locateObject(uri).getServerName();
     }
     for (Path path = Uris.convertToPath(uri); path != null; path = path.getParent()) {
       try {

@@ -27,10 +27,10 @@ import io.lineal.coordinator.term.LeaderContext;
 import io.lineal.coordinator.term.RejectedEntries;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.SchedulerConfig;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Stores;
+import io.lineal.storage.file.VolumeGuard;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -62,7 +62,7 @@ public final class Coordinator implements AutoCloseable {
     context =
         new LeaderContext(
             UUID.randomUUID().toString(),
-            config.standalone() ? store : MountedStore.guardDirectory(store, config.stateUri()),
+            config.standalone() ? store : new VolumeGuard(store).guardDirectory(config.stateUri()),
             new StateLayout(config.stateUri()),
             SchedulerConfig.DEFAULT
                 .withStateUri(config.stateUri())

@@ -2,6 +2,7 @@ package io.lineal.coordinator;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.ObjectLocation;
 import io.lineal.storage.Store;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -48,9 +49,9 @@ final class FaultyStore {
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
-              if (method.getName().startsWith("getServer")
+              if (method.getName().equals("locateObject")
                   && arguments[0].toString().contains(shardedUriPart)) {
-                return method.getName().equals("getServerCount") ? 2 : arguments[0].hashCode() & 1;
+                return ObjectLocation.createForShard(arguments[0].hashCode() & 1, 2);
               }
               if (arguments != null) {
                 requestListener.accept(String.valueOf(arguments[0]));

@@ -10,7 +10,9 @@ import io.lineal.core.type.DataType;
 import io.lineal.shuffle.transport.store.Checkpoints;
 import io.lineal.shuffle.transport.store.LocalSegment;
 import io.lineal.shuffle.transport.store.UploadListener;
+import io.lineal.storage.ForwardingStore;
 import io.lineal.storage.MemoryStore;
+import io.lineal.storage.ObjectLocation;
 import io.lineal.storage.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,8 +39,10 @@ class ShardedCheckpointTest {
       };
 
   /** The first server of every object is busy. */
-  private static final class ShardedStore implements Store {
-    private final Store objects = new MemoryStore();
+  private static final class ShardedStore extends ForwardingStore {
+    ShardedStore() {
+      super(new MemoryStore());
+    }
 
     @Override
     public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
@@ -48,48 +51,8 @@ class ShardedCheckpointTest {
     }
 
     @Override
-    public int getServerCount(String uri) {
-      return 2;
-    }
-
-    @Override
-    public int getServerIndex(String uri) {
-      return uri.hashCode() & 1;
-    }
-
-    @Override
-    public void readRange(String uri, @Nullable String version, long offset, ByteBuffer target) {
-      objects.readRange(uri, version, offset, target);
-    }
-
-    @Override
-    public byte @Nullable [] readObject(String uri) {
-      return objects.readObject(uri);
-    }
-
-    @Override
-    public void putObject(String uri, List<ByteBuffer> content) {
-      objects.putObject(uri, content);
-    }
-
-    @Override
-    public boolean putIfAbsent(String uri, byte[] content) {
-      return objects.putIfAbsent(uri, content);
-    }
-
-    @Override
-    public @Nullable ObjectInfo findObject(String uri) {
-      return objects.findObject(uri);
-    }
-
-    @Override
-    public List<ObjectInfo> listObjects(String directoryUri) {
-      return objects.listObjects(directoryUri);
-    }
-
-    @Override
-    public void deleteObjects(List<String> uris) {
-      objects.deleteObjects(uris);
+    public ObjectLocation locateObject(String uri) {
+      return ObjectLocation.createForShard(uri.hashCode() & 1, 2);
     }
   }
 

@@ -19,7 +19,6 @@ import io.lineal.format.output.RemovalSink;
 import io.lineal.format.parquet.write.EncodingHistory;
 import io.lineal.shuffle.api.ExchangeSink;
 import io.lineal.shuffle.api.JobExchange;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.table.write.BatchManifests;
 import java.util.ArrayList;
@@ -40,7 +39,7 @@ final class BatchOutput {
   private final CoordinatorMessage.RunBatch command;
   private final WorkerStage stage;
   private final WorkerResources resources;
-  private final MountCheck mountCheck;
+  private final WorkerJob job;
   private final List<Volume> volumes;
   private final Store tableStore;
   private final JobExchange exchange;
@@ -56,18 +55,18 @@ final class BatchOutput {
     this.command = command;
     this.stage = stage;
     this.resources = resources;
-    mountCheck = job.getMountCheck();
+    this.job = job;
     volumes = job.getPlan().volumes();
-    tableStore = MountedStore.guardWorkerVolumes(resources.store(), volumes);
+    tableStore = resources.volumeGuard().guardWorkerVolumes(volumes);
     exchange = job.getExchange();
     compressionPreference = job.getPlan().settings().getValue(WriteSettings.FAVOR_COMPRESSION);
     memoryBytes = resources.memory().getOutputBytes(command.immediate());
   }
 
   void checkMounts() {
-    mountCheck.checkMount();
+    job.checkMount();
     if (stage.getPlan().output() instanceof StageOutput.TableWrite) {
-      volumes.forEach(mountCheck::checkVolume);
+      volumes.forEach(resources.volumeGuard()::checkWorkerVolume);
     }
   }
 

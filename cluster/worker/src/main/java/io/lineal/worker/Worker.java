@@ -9,6 +9,7 @@ import io.lineal.rpc.Addresses;
 import io.lineal.rpc.LeaderLink;
 import io.lineal.shuffle.api.Exchange;
 import io.lineal.storage.Store;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.write.BatchManifests;
 import java.lang.System.Logger.Level;
 import java.net.InetAddress;
@@ -56,7 +57,7 @@ public final class Worker implements AutoCloseable {
             store);
     resources =
         new WorkerResources(
-            store, exchange, memory, new CpuClock(), directory, new MountCheck.MountHistory());
+            store, exchange, memory, new CpuClock(), directory, VolumeGuard.createForWorker(store));
     state = new WorkerState(config, resources, shutdownSignal::countDown);
     session = new LeaderSession(this::resolveAddress, state, exchange);
     link =

@@ -33,7 +33,7 @@ final class WorkerJob {
   private final JobPlan plan;
   private final WorkerResources resources;
   private final JobExchange exchange;
-  private final MountCheck mountCheck;
+  private final Runnable mountCheck;
   private final TableReaders tableReaders;
   private final Map<StageAttempt, WorkerStage> stages = new HashMap<>();
   private final Object functionsLock = new Object();
@@ -47,7 +47,7 @@ final class WorkerJob {
     plan = message.plan();
     VendedCredentials.registerPlan(plan);
     JobLayout.listJobDataRoots(message.rootUri()).forEach(resources.store()::restrictToOwner);
-    mountCheck = new MountCheck(resources.store(), message.rootUri(), resources.mountHistory());
+    mountCheck = () -> resources.volumeGuard().checkWorkerDirectory(message.rootUri());
     tableReaders =
         new TableReaders(
             plan, JobLayout.getSplitDirectory(message.rootUri(), message.jobId()), resources);
@@ -62,8 +62,9 @@ final class WorkerJob {
     return ended;
   }
 
-  MountCheck getMountCheck() {
-    return mountCheck;
+  /** Without the mount, this worker would write checkpoints to its own disk, and miss others. */
+  void checkMount() {
+    mountCheck.run();
   }
 
   TableReaders getTableReaders() {

@@ -2,6 +2,7 @@ package io.lineal.worker;
 
 import io.lineal.shuffle.api.Exchange;
 import io.lineal.storage.Store;
+import io.lineal.storage.file.VolumeGuard;
 
 /** The services of a worker that its jobs and batches share. */
 record WorkerResources(
@@ -10,4 +11,4 @@ record WorkerResources(
     MemoryPlan memory,
     CpuClock cpuClock,
     DataDirectory directory,
-    MountCheck.MountHistory mountHistory) {}
+    VolumeGuard volumeGuard) {}

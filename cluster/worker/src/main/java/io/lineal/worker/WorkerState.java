@@ -226,7 +226,7 @@ final class WorkerState {
 
   private void startCheckpoint(BatchId id, boolean urgent) {
     WorkerJob job = getJob(id.stage());
-    job.getExchange().startCheckpoint(id, urgent, job.getMountCheck()::checkMount);
+    job.getExchange().startCheckpoint(id, urgent, job::checkMount);
   }
 
   private void verifySegment(BatchId id) {

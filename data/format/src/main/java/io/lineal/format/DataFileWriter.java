@@ -137,7 +137,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
         execution,
         budget,
         history,
-        store.getServerCount(directoryUri) > 1 && target.mode() != TableTarget.WriteMode.COMPACT
+        store.locateObject(directoryUri).getServerCount() > 1
+                && target.mode() != TableTarget.WriteMode.COMPACT
             ? shardedSchedule
             : UploadSchedule.UNLIMITED,
         preference);

@@ -15,6 +15,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.format.output.UploadSchedule;
 import io.lineal.format.parquet.write.EncodingHistory;
+import io.lineal.storage.ObjectLocation;
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -93,18 +94,28 @@ class ShardedFileSizeTest {
           public void putObject(String uri, List<ByteBuffer> content) {}
 
           @Override
-          public int getServerCount(String uri) {
-            return serverCount;
+          public String putEquivalentObject(List<String> uris, List<ByteBuffer> content) {
+            return uris.getFirst();
           }
 
           @Override
-          public OptionalInt findPreferredServer(String uri) {
-            return OptionalInt.of(serverCount - 1);
-          }
+          public ObjectLocation locateObject(String uri) {
+            return new ObjectLocation() {
+              @Override
+              public int getServerCount() {
+                return serverCount;
+              }
 
-          @Override
-          public int getServerIndex(String uri) {
-            return Math.floorMod(uri.hashCode(), serverCount);
+              @Override
+              public OptionalInt findPreferredServer() {
+                return OptionalInt.of(serverCount - 1);
+              }
+
+              @Override
+              public int getServerIndex() {
+                return Math.floorMod(uri.hashCode(), serverCount);
+              }
+            };
           }
         };
     TableLayout layout =

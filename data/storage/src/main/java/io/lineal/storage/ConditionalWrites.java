@@ -5,13 +5,12 @@ import io.lineal.core.error.LinealException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /** Decisions by put-if-absent. Log appends and table commits both reduce to {@link #claimKey}. */
 public final class ConditionalWrites {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  static final String PROBE_NAME = "put-if-absent-probe";
+  private static final String PROBE_NAME = "put-if-absent-probe";
 
   private ConditionalWrites() {}
 
@@ -44,10 +43,12 @@ public final class ConditionalWrites {
    */
   public static void verifyPutIfAbsent(Store store, String directoryUri) {
     // The probes are permanent, so a check that is killed strands nothing.
-    String prefix = Uris.resolveUri(directoryUri, PROBE_NAME);
+    String prefix = getProbeUri(directoryUri);
     // Unique, so that a probe also identifies its directory.
     byte[] content = UUID.randomUUID().toString().getBytes(StandardCharsets.US_ASCII);
-    for (int serverIndex = 0; serverIndex < store.getServerCount(prefix); serverIndex++) {
+    for (int serverIndex = 0;
+        serverIndex < store.locateObject(prefix).getServerCount();
+        serverIndex++) {
       String probeUri = ObjectPlacement.selectUri(store, serverIndex, prefix, "");
       if (store.putIfAbsent(probeUri, content)) {
         verifyRefusal(store, probeUri, content);
@@ -57,11 +58,12 @@ public final class ConditionalWrites {
 
   /** Returns whether some process has run {@link #verifyPutIfAbsent} on the directory. */
   public static boolean hasProbe(Store store, String directoryUri) {
-    return store.findObject(Uris.resolveUri(directoryUri, PROBE_NAME)) != null;
+    return store.findObject(getProbeUri(directoryUri)) != null;
   }
 
-  static byte @Nullable [] readProbe(Store store, String directoryUri) {
-    return store.readObject(Uris.resolveUri(directoryUri, PROBE_NAME));
+  /** The probe has random content, so it also identifies its directory. */
+  public static String getProbeUri(String directoryUri) {
+    return Uris.resolveUri(directoryUri, PROBE_NAME);
   }
 
   /**

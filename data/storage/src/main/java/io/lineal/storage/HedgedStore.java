@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * reply. Planning waits for the slowest of hundreds of small requests, several times in a row, so
  * the store's tail latency would otherwise decide its time. See journal/split-planning.md.
  */
-public final class HedgedStore implements Store {
+public final class HedgedStore extends ForwardingStore {
   private static final long MIN_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MEDIAN_MULTIPLIER = 3;
   private static final int MAX_SAMPLE_COUNT = 31;
@@ -38,6 +38,7 @@ public final class HedgedStore implements Store {
   private double copyBudget = MAX_COPY_BUDGET;
 
   public HedgedStore(Store delegate) {
+    super(delegate);
     this.delegate = delegate;
   }
 
@@ -78,36 +79,6 @@ public final class HedgedStore implements Store {
   @Override
   public DirectoryListing listDirectory(String directoryUri) {
     return runRead(directoryUri, () -> delegate.listDirectory(directoryUri));
-  }
-
-  @Override
-  public List<ObjectInfo> listObjects(String directoryUri) {
-    return delegate.listObjects(directoryUri);
-  }
-
-  @Override
-  public void putObject(String uri, List<ByteBuffer> content) {
-    delegate.putObject(uri, content);
-  }
-
-  @Override
-  public boolean putIfAbsent(String uri, byte[] content) {
-    return delegate.putIfAbsent(uri, content);
-  }
-
-  @Override
-  public boolean putIfVersion(String uri, String expectedVersion, byte[] content) {
-    return delegate.putIfVersion(uri, expectedVersion, content);
-  }
-
-  @Override
-  public void deleteObjects(List<String> uris) {
-    delegate.deleteObjects(uris);
-  }
-
-  @Override
-  public void deleteEmptyDirectories(String directoryUri) {
-    delegate.deleteEmptyDirectories(directoryUri);
   }
 
   private <T> T runRead(String uri, Supplier<T> read) {

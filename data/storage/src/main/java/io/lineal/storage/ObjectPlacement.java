@@ -17,9 +17,10 @@ public final class ObjectPlacement {
    * @param serverNumber taken modulo the server count, so consecutive numbers rotate over all
    */
   public static int selectIndex(Store store, long serverNumber, IntFunction<String> candidateUris) {
-    int serverIndex = Math.floorMod(serverNumber, store.getServerCount(candidateUris.apply(0)));
+    int serverIndex =
+        Math.floorMod(serverNumber, store.locateObject(candidateUris.apply(0)).getServerCount());
     int index = 0;
-    while (store.getServerIndex(candidateUris.apply(index)) != serverIndex) {
+    while (store.locateObject(candidateUris.apply(index)).getServerIndex() != serverIndex) {
       index++;
     }
     return index;
@@ -31,7 +32,7 @@ public final class ObjectPlacement {
    */
   public static List<String> listCandidateUris(
       Store store, long serverNumber, String prefix, String extension) {
-    int serverCount = store.getServerCount(prefix);
+    int serverCount = store.locateObject(prefix).getServerCount();
     IntStream otherOffsets = new Random(prefix.hashCode()).ints(0, serverCount);
     return IntStream.concat(IntStream.of(0), otherOffsets)
         .distinct()
@@ -46,7 +47,8 @@ public final class ObjectPlacement {
    * so it gets one.
    */
   public static List<String> selectDirectories(Store store, List<String> directoryUris) {
-    return directoryUris.size() > 1 && store.getServerCount(directoryUris.getFirst()) > 1
+    return directoryUris.size() > 1
+            && store.locateObject(directoryUris.getFirst()).getServerCount() > 1
         ? directoryUris.subList(0, 1)
         : directoryUris;
   }

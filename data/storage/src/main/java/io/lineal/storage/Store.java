@@ -3,7 +3,6 @@ package io.lineal.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -141,34 +140,9 @@ public interface Store extends RangeReader {
   /** Deletes objects; a missing one is not an error. */
   void deleteObjects(List<String> uris);
 
-  /** Returns the number of servers over which the bucket of {@code uri} is sharded. */
-  default int getServerCount(String uri) {
-    return 1;
-  }
-
-  /** Returns which of those servers stores {@code uri}, whether or not the object exists. */
-  default int getServerIndex(String uri) {
-    return 0;
-  }
-
-  /** Identifies the S3 server that stores {@code uri}, also among those of other buckets. */
-  default String getServerName(String uri) {
-    return "";
-  }
-
-  /**
-   * Returns the server that should get this process's next large object in the bucket of {@code
-   * uri}, if recent uploads suggest one.
-   */
-  default OptionalInt findPreferredServer(String uri) {
-    return OptionalInt.empty();
-  }
-
-  /**
-   * Returns whether this process paces its requests near {@code uri}, because many were refused.
-   */
-  default boolean isThrottled(String uri) {
-    return false;
+  /** Sends no request. */
+  default ObjectLocation locateObject(String uri) {
+    return ObjectLocation.SINGLE_SERVER;
   }
 
   /** Lists one level of a directory. */

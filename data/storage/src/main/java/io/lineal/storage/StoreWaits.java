@@ -114,10 +114,10 @@ public final class StoreWaits {
       return;
     }
     String uri = currentWait.uri();
-    boolean isThrottled = store.isThrottled(uri);
+    boolean isThrottled = store.locateObject(uri).isThrottled();
     if (isThrottled || !currentWait.isUpload()) {
       String bucketUri = Uris.getServerUri(uri);
-      String server = bucketUri + "#" + store.getServerIndex(uri);
+      String server = bucketUri + "#" + store.locateObject(uri).getServerIndex();
       StoreWait previous = waitsByServer.get(server);
       long totalNanos = elapsedNanos + (previous == null ? 0 : previous.waitNanos());
       waitsByServer.put(server, new StoreWait(server, totalNanos, isThrottled));

@@ -112,6 +112,10 @@ public final class Uris {
         : directoryUri + "/" + relativePath;
   }
 
+  public static String getParentUri(String uri) {
+    return uri.substring(0, uri.lastIndexOf('/'));
+  }
+
   public static String getFileName(String uri) {
     return uri.substring(uri.lastIndexOf('/') + 1);
   }

@@ -289,7 +289,10 @@ class S3StoreTest extends StoreContract {
 
         shardedStore.putEquivalentObject(candidates, List.of(ByteBuffer.allocate(2 << 20)));
 
-        shardedStore.findPreferredServer("s3://moved/d").ifPresent(preferredServers::add);
+        shardedStore
+            .locateObject("s3://moved/d")
+            .findPreferredServer()
+            .ifPresent(preferredServers::add);
       }
     }
 

@@ -13,6 +13,7 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
+import io.lineal.storage.ObjectLocation;
 import io.lineal.storage.Store;
 import io.lineal.table.iceberg.IcebergErrors;
 import java.lang.reflect.InvocationHandler;
@@ -84,7 +85,7 @@ class CommitFaultTest {
     Store stoppingStore =
         createProxy(
             (_, method, arguments) -> {
-              if (!method.getName().startsWith("getServer") && countRequest()) {
+              if (!method.getName().equals("locateObject") && countRequest()) {
                 throw new IllegalStateException("The pool is closed");
               }
               return method.invoke(reliable.store, arguments);
@@ -184,8 +185,8 @@ class CommitFaultTest {
         createProxy(
             (_, method, arguments) ->
                 switch (method.getName()) {
-                  case "getServerCount" -> SERVER_COUNT;
-                  case "getServerIndex" -> computeServerIndex(arguments[0]);
+                  case "locateObject" ->
+                      ObjectLocation.createForShard(computeServerIndex(arguments[0]), SERVER_COUNT);
                   case "putIfAbsent" ->
                       (boolean) method.invoke(store, arguments)
                           || computeServerIndex(arguments[0]) == faultyServerIndex;

@@ -8,13 +8,12 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.core.table.Volume;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import io.lineal.storage.file.Directories;
 import io.lineal.storage.file.FileStore;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.planning.OutputVolumes;
 import io.lineal.table.planning.WarehouseCatalog;
 import io.lineal.transaction.StepResult;
@@ -55,9 +54,8 @@ class VanishingMountTest {
               "b", List.of(), warehouse.createUpdate(target, warehouse.stageFile(target, "b", 2)));
       AtomicInteger remainingCount = new AtomicInteger(index);
       Store guarded =
-          MountedStore.guardVolumes(
-              scheduleUnmount(warehouse, mountPoint, remainingCount).store,
-              OutputVolumes.pinVolumes(store, warehouse.location, List.of(target)));
+          new VolumeGuard(scheduleUnmount(warehouse, mountPoint, remainingCount).store)
+              .guardVolumes(OutputVolumes.pinVolumes(store, warehouse.location, List.of(target)));
       TransactionOwner owner =
           new TransactionOwner(
               TestWarehouse.createContext(guarded),
@@ -144,8 +142,8 @@ class VanishingMountTest {
     Path mountPoint = Uris.convertToPath(warehouse.location);
     TransactionRecord record = warehouse.createRecord("b", List.of(), update);
     Store guarded =
-        MountedStore.guardVolumes(
-            store, OutputVolumes.pinVolumes(store, null, List.of(update.target())));
+        new VolumeGuard(store)
+            .guardVolumes(OutputVolumes.pinVolumes(store, null, List.of(update.target())));
     TransactionOwner owner =
         new TransactionOwner(
             TestWarehouse.createContext(guarded),
@@ -160,7 +158,7 @@ class VanishingMountTest {
             StepResult.Interrupted.class,
             result -> assertThat(result.failure()).hasMessageContaining("mount"));
     assertThat(store.listObjects(warehouse.location)).hasSize(strayFiles.size());
-    assertThat(Volumes.hasEntries(warehouse.location)).isEqualTo(!strayFiles.isEmpty());
+    assertThat(VolumeGuard.hasEntries(warehouse.location)).isEqualTo(!strayFiles.isEmpty());
 
     Directories.deleteRecursively(mountPoint);
     Files.move(getDisk(mountPoint), mountPoint);

@@ -17,7 +17,7 @@ import io.lineal.cli.command.TableCommand;
 import io.lineal.cli.command.TransactionCommand;
 import io.lineal.cli.command.VerifyCommand;
 import io.lineal.cli.command.WorkerCommand;
-import io.lineal.cli.launch.StateMounts;
+import io.lineal.cli.launch.UserSecrets;
 import io.lineal.cli.option.ClientOptions;
 import io.lineal.cli.option.CommandModel;
 import io.lineal.cli.option.ConfigurationFile;
@@ -30,7 +30,7 @@ import io.lineal.cli.process.TextFiles;
 import io.lineal.core.Release;
 import io.lineal.core.error.LinealException;
 import io.lineal.rpc.Addresses;
-import io.lineal.storage.MountRecords;
+import io.lineal.storage.file.VolumeGuard;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -108,7 +108,7 @@ public final class Main implements CommandModel {
       Termination.catchSignals();
     }
     ClientOptions.preloadClient(arguments);
-    MountRecords.setProcessDirectory(StateMounts.getRecordDirectory());
+    VolumeGuard.setRecordDirectory(UserSecrets.getDirectory().resolve("mounts"));
     Termination.exitProcess(executeCommand(arguments));
   }
 

@@ -29,7 +29,6 @@ class PackageCycleTest {
           "core.plan -> core.table",
           "format.deletes -> format",
           "planner.stage -> planner",
-          "storage -> storage.file",
           "table.catalog -> table.catalog.directory",
           "table.catalog -> table.catalog.rest",
           "table.catalog.rest -> table.commit",

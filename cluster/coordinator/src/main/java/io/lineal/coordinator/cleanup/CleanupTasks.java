@@ -20,10 +20,9 @@ import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.BackgroundRequest;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
-import io.lineal.storage.Volumes;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.rest.VendedCredentials;
 import io.lineal.table.export.ExportDirectory;
 import io.lineal.table.export.ExportPublisher;
@@ -196,18 +195,18 @@ public final class CleanupTasks {
             isOwnJob || areEarlierLeadersDead);
     // An empty mount point looks like a cleaned table.
     List<Volume> volumes = listAwaitedVolumes(job);
-    JobCleaner cleaner = new JobCleaner(MountedStore.guardVolumes(store, volumes));
+    JobCleaner cleaner = new JobCleaner(new VolumeGuard(store).guardVolumes(volumes));
     metrics.recordDeletedObjects(
         JobCleaner.runSteps(
             List.of(
                 () -> cleaner.cleanTables(cleanedJob),
                 () -> directoryUris.stream().mapToInt(cleaner::deleteDirectory).sum())));
-    volumes.forEach(new Volumes(store)::checkPresent);
+    volumes.forEach(new VolumeGuard(store)::checkPresent);
   }
 
   /** Omits the volumes that have been deleted for longer than the timeout. */
   private List<Volume> listAwaitedVolumes(EndedJob job) {
-    Volumes volumes = new Volumes(store);
+    VolumeGuard volumes = new VolumeGuard(store);
     return JobAttachment.decodeText(readAttachment(job)).volumes().stream()
         .filter(
             volume ->

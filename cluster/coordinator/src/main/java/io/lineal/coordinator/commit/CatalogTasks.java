@@ -22,9 +22,9 @@ import io.lineal.core.task.MemoryBudget;
 import io.lineal.format.DataFileWriter;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.Warehouse;
 import io.lineal.table.commit.CatalogUpdater;
@@ -62,7 +62,7 @@ record CatalogTasks(
     CatalogUpdate update = getUpdate(command);
     try {
       Runnable progressListener = progress.startAttempt(jobId);
-      Store jobStore = MountedStore.guardVolumes(store, command.job().plan().volumes());
+      Store jobStore = new VolumeGuard(store).guardVolumes(command.job().plan().volumes());
       if (!isFirstAttempt) {
         checkNotUndone(jobStore, command);
       }

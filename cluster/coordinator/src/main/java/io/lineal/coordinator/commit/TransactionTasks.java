@@ -20,8 +20,8 @@ import io.lineal.rpc.MessageChannel;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.Warehouse;
 import io.lineal.table.commit.ChangePreconditions;
@@ -143,7 +143,7 @@ public final class TransactionTasks {
 
   /** All requests to a job's tables go through this store. */
   private Store getJobStore(JobSubmission job) {
-    return MountedStore.guardVolumes(context.store(), job.plan().volumes());
+    return new VolumeGuard(context.store()).guardVolumes(job.plan().volumes());
   }
 
   private OpenTransaction openTransaction(Command.RunTransaction command) {

@@ -6,7 +6,7 @@ import io.lineal.coordinator.term.OwnerLiveness;
 import io.lineal.core.plan.PlanScans;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.JobSubmission;
-import io.lineal.storage.MountedStore;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.ViewChange;
 import io.lineal.transaction.JobIdentity;
@@ -51,7 +51,7 @@ public final class ViewTransactions {
   private ViewTransaction createTransaction(JobSubmission job) {
     return new ViewTransaction(
         OwnerLiveness.createContext(
-            MountedStore.guardVolumes(context.store(), job.plan().volumes()), isOwnerAlive),
+            new VolumeGuard(context.store()).guardVolumes(job.plan().volumes()), isOwnerAlive),
         JobIdentities.identifyJob(job, context.layout().rootUri()),
         PlanScans.listScans(job.plan()),
         job.plan().views());

@@ -7,16 +7,16 @@ import io.lineal.core.error.LinealException;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.storage.Store;
-import io.lineal.storage.Volumes;
+import io.lineal.storage.file.VolumeGuard;
 
 /** Answers whether this leader has the volumes of a job. */
 final class VolumeTasks {
-  private final Volumes volumes;
+  private final VolumeGuard volumes;
   private final OriginalState originalState;
   private final CommitTimeouts timeouts;
 
   VolumeTasks(Store store, String stateUri, CommitTimeouts timeouts) {
-    this.volumes = new Volumes(store);
+    this.volumes = new VolumeGuard(store);
     this.originalState = new OriginalState(store, stateUri);
     this.timeouts = timeouts;
   }

@@ -5,10 +5,9 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.Volume;
-import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
+import io.lineal.storage.file.VolumeGuard;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,18 +40,18 @@ final class WriteProbe {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Store store;
-  private final KnownMounts mounts;
+  private final VolumeGuard volumeGuard;
   private final String fileName;
   private volatile @Nullable UnwritableDirectory unwritableDirectory;
   private volatile @Nullable RunningProbe runningProbe;
   private volatile int successCount;
 
   WriteProbe(Store store, String coordinatorId) {
-    this(store, coordinatorId, KnownMounts.PROCESS_MOUNTS);
+    this(store, coordinatorId, new VolumeGuard(store));
   }
 
-  WriteProbe(Store store, String coordinatorId, KnownMounts mounts) {
-    this.mounts = mounts;
+  WriteProbe(Store store, String coordinatorId, VolumeGuard volumeGuard) {
+    this.volumeGuard = volumeGuard;
     this.store = store;
     this.fileName = JobLayout.WRITE_PROBE_PREFIX + coordinatorId;
   }
@@ -105,7 +104,7 @@ final class WriteProbe {
 
   /** A warehouse or a namespace has no subdirectory before its first table. */
   private static boolean isInVolume(String directoryUri) {
-    return !Volumes.resemblesMountPoint(directoryUri)
+    return !VolumeGuard.resemblesMountPoint(directoryUri)
         && Stream.iterate(Uris.convertToPath(directoryUri), Objects::nonNull, Path::getParent)
             .anyMatch(path -> Files.exists(path.resolve(Volume.IDENTITY_FILE_NAME)));
   }
@@ -124,7 +123,7 @@ final class WriteProbe {
 
   private Result writeProbe(UnwritableDirectory directory) {
     try {
-      mounts.checkMounted(directory.uri());
+      volumeGuard.checkMounted(directory.uri());
       // A missing or empty directory may be a mount point, below which nothing must be written.
       if (!directory.mayBeEmpty()
           && Uris.isLocal(directory.uri())

@@ -21,8 +21,8 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.core.task.Cancellation;
 import io.lineal.planner.session.SessionState;
 import io.lineal.scheduler.api.JobSubmission;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.planning.SharedInputs;
 import io.lineal.transaction.TransactionContext;
 import java.nio.charset.StandardCharsets;
@@ -177,7 +177,7 @@ final class JobSubmitter {
         request.jars().stream()
             .map(jar -> UserJars.pinJar(context.store(), context.layout(), jar))
             .toList();
-    Store tableStore = MountedStore.guardVolumes(context.store(), List.of());
+    Store tableStore = new VolumeGuard(context.store()).guardVolumes(List.of());
     TransactionContext transactions =
         OwnerLiveness.createContext(tableStore, job -> leaderSupplier.get().isOwnerAlive(job));
     SharedInputs inputs = planner.getSharedInputs();

@@ -25,9 +25,10 @@ import io.lineal.core.plan.JobPlan;
 import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.session.SessionState;
 import io.lineal.storage.ConditionalWrites;
-import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.VolumeGuard;
+import io.lineal.table.location.TableDefinition;
 import io.lineal.table.planning.SharedInputs;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,13 +49,13 @@ public final class LocalJobService implements SessionJobService {
   private final Leadership leadership;
   private final JobPlanner planner;
   private final JobSubmitter submitter;
-  private final WarehouseMountCheck mountCheck;
+  private final VolumeGuard volumeGuard;
   private final Permissions permissions;
 
   public LocalJobService(CoordinatorConfig config, LeaderContext context, Leadership leadership) {
     this.config = config;
     this.permissions = new Permissions(Caller.LOCAL, config.defaultWarehouse());
-    this.mountCheck = new WarehouseMountCheck(KnownMounts.PROCESS_MOUNTS, this::reportMissingMount);
+    this.volumeGuard = new VolumeGuard(context.store());
     this.results = new ResultReader(context.store());
     this.leadership = leadership;
     this.planner =
@@ -75,7 +76,7 @@ public final class LocalJobService implements SessionJobService {
   private LocalJobService(LocalJobService service, Caller caller, JobPlanner planner) {
     this.config = service.config;
     this.permissions = new Permissions(caller, config.defaultWarehouse());
-    this.mountCheck = service.mountCheck;
+    this.volumeGuard = service.volumeGuard;
     this.results = service.results;
     this.leadership = service.leadership;
     this.planner = planner.restrictTo(permissions);
@@ -174,16 +175,28 @@ public final class LocalJobService implements SessionJobService {
     try {
       return callLeader(submit);
     } catch (LinealException e) {
-      throw mountCheck.explainRefusal(
+      throw explainRefusal(
           e, request.warehouse() != null ? request.warehouse() : config.defaultWarehouse());
     }
   }
 
-  private void reportMissingMount(String warehouseUri) {
+  /**
+   * Returns the error for a refused submit. One that lacks its warehouse's mount starts no job
+   * whose failed write would make a standby take over, so the leader is told here.
+   */
+  private LinealException explainRefusal(LinealException refusal, @Nullable String warehouse) {
+    if (warehouse == null
+        || (refusal.getCode() != ErrorCode.TABLE_NOT_FOUND
+            && refusal.getCode() != ErrorCode.STORE_UNAVAILABLE)) {
+      return refusal;
+    }
+    String warehouseUri = TableDefinition.normalizeWarehouse(warehouse);
+    LinealException missingMount = volumeGuard.findMissingMount(warehouseUri);
     Leader leader = leadership.findLeader();
-    if (leader != null) {
+    if (missingMount != null && leader != null) {
       leader.recordMissingMount(warehouseUri);
     }
+    return Objects.requireNonNullElse(missingMount, refusal);
   }
 
   @Override

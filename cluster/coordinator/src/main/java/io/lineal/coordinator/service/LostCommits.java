@@ -13,10 +13,9 @@ import io.lineal.core.file.ExportFormat;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.MetadataCatalog;
 import io.lineal.table.catalog.Warehouse;
@@ -71,18 +70,18 @@ final class LostCommits {
 
   /** A missing mount is an outage, whereas a deleted or replaced volume has lost its commits. */
   private static Store guardVolumes(Store store, JobRecord job) {
-    Volumes volumes = new Volumes(store);
-    return MountedStore.guardVolumes(
-        store,
-        JobAttachment.decodeText(job.attachment()).volumes().stream()
-            .filter(volume -> volumes.isPresent(volume) || volumes.isUnmounted(volume))
-            .toList());
+    VolumeGuard volumes = new VolumeGuard(store);
+    return new VolumeGuard(store)
+        .guardVolumes(
+            JobAttachment.decodeText(job.attachment()).volumes().stream()
+                .filter(volume -> volumes.isPresent(volume) || volumes.isUnmounted(volume))
+                .toList());
   }
 
   private Optional<String> findSubject(JobRecord job) {
     // A job that was recovered from its transactions has no volumes.
     if (JobAttachment.decodeText(job.attachment()).volumes().isEmpty()
-        && job.transactionUris().stream().anyMatch(Volumes::resemblesMountPoint)) {
+        && job.transactionUris().stream().anyMatch(VolumeGuard::resemblesMountPoint)) {
       return Optional.empty();
     }
     Optional<String> table =
@@ -160,7 +159,7 @@ final class LostCommits {
       TransactionRecord record = directory.findRecord();
       Outcome outcome = directory.findOutcome();
       if (record == null) {
-        if (Volumes.resemblesMountPoint(transactionUri)) {
+        if (VolumeGuard.resemblesMountPoint(transactionUri)) {
           return false;
         }
         // The job may not have reached a transaction after that of uri.
@@ -171,7 +170,7 @@ final class LostCommits {
       for (TableUpdate update : record.updates()) {
         if (!replacesExport(update.target())) {
           if (outcome == null
-              || Volumes.resemblesMountPoint(update.target().location())
+              || VolumeGuard.resemblesMountPoint(update.target().location())
               || !new LostCommits(store).isLost(record, update, outcome)) {
             return false;
           }

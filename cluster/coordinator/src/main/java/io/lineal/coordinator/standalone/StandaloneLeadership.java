@@ -10,8 +10,8 @@ import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.Leadership;
 import io.lineal.coordinator.leader.Standby;
 import io.lineal.coordinator.term.LeaderContext;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.transaction.JobIdentity;
 import java.time.Duration;
 import java.util.List;
@@ -115,7 +115,7 @@ public final class StandaloneLeadership implements Leadership {
 
   private static Leader startTerm(LeaderContext context, ControlServer controlServer) {
     Store store =
-        MountedStore.guardDirectory(context.store(), context.layout().rootUri(), MOUNT_TIMEOUT);
+        new VolumeGuard(context.store()).guardDirectory(context.layout().rootUri(), MOUNT_TIMEOUT);
     Leader leader = new Standby(context.withStore(store)).forceTakeover();
     leader.startTerm(controlServer, _ -> {});
     return leader;

@@ -4,10 +4,10 @@ import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.RunLock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.maintenance.DecidedExports;
 import io.lineal.transaction.JobIdentity;
@@ -32,7 +32,7 @@ public final class OwnerLiveness {
   /** Returns the context for one command of a process that runs no job itself. */
   public static TransactionContext createContext(Store store) {
     return createContext(
-        MountedStore.guardVolumes(store, List.of()), job -> isOwnerAlive(store, job));
+        new VolumeGuard(store).guardVolumes(List.of()), job -> isOwnerAlive(store, job));
   }
 
   public static TransactionContext createContext(

@@ -21,8 +21,8 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import io.lineal.storage.file.Directories;
+import io.lineal.storage.file.VolumeGuard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ class VolumeTasksTest {
   void pinAndUnmountVolume(@TempDir Path directory) throws IOException {
     warehouse = directory.resolve("warehouse");
     layout = new StateLayout(Uris.convertToUri(directory.resolve("state")));
-    volume = new Volumes(store).pinVolume(Uris.convertToUri(warehouse));
+    volume = new VolumeGuard(store).pinVolume(Uris.convertToUri(warehouse));
     disk = Files.move(warehouse, directory.resolve("disk"));
     Files.createDirectory(warehouse);
   }
@@ -80,7 +80,7 @@ class VolumeTasksTest {
   void deletedVolumeIsAnOutageOnlyUntilTheTimeout(boolean isCreatedAgain) throws IOException {
     Files.delete(warehouse);
     if (isCreatedAgain) {
-      new Volumes(store).pinVolume(volume.rootUri());
+      new VolumeGuard(store).pinVolume(volume.rootUri());
     }
 
     assertThat(checkVolumes(Duration.ofDays(1)))

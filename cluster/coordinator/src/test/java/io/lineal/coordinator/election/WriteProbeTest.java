@@ -3,9 +3,9 @@ package io.lineal.coordinator.election;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.coordinator.term.WriteFailure;
-import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.VolumeGuard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ class WriteProbeTest {
     Path warehouse = Files.createDirectory(directory.toRealPath().resolve("warehouse"));
     Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2 1 0:2 / " + warehouse);
     try (Stores store = Stores.create()) {
-      WriteProbe leader = new WriteProbe(store, "leader", new KnownMounts(mountTable));
+      WriteProbe leader = new WriteProbe(store, "leader", new VolumeGuard(store, mountTable));
       WriteFailure failure =
           new WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("t"))), true, 0);
       leader.probeAsLeader(failure);

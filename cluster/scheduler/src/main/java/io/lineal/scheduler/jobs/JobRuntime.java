@@ -1,7 +1,6 @@
 package io.lineal.scheduler.jobs;
 
 import io.lineal.client.TimelineEvent;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.JobLayout;
@@ -56,11 +55,7 @@ public final class JobRuntime {
   /** Whether some process may write into the job's directories after the job has ended. */
   private boolean lateWritesPossible;
 
-  /** Whether this leader has found the job's volumes, before which no table stage runs. */
-  private boolean volumesChecked;
-
-  private boolean mountSuspected;
-  private boolean mountRechecked;
+  public final VolumeStatus volumes = new VolumeStatus();
 
   /** Whether the job's log was replayed, and so may be a backup that lacks later commits. */
   private boolean unloggedCommitsPossible;
@@ -263,35 +258,6 @@ public final class JobRuntime {
     if (state.isPublishing() || !commits.isEmpty()) {
       emitDecision(new LogRecord.CommitFinished(getId(), commits));
     }
-  }
-
-  public boolean isMountConfirmed() {
-    return volumesChecked && !mountSuspected;
-  }
-
-  /**
-   * Suspends the table stages until the leader has found the volumes again. Returns false if its
-   * last such check found them at once, so that the workers are at fault.
-   */
-  public boolean tryRecheckMount() {
-    if (mountRechecked && !mountSuspected) {
-      return false;
-    }
-    mountRechecked = true;
-    mountSuspected = true;
-    getRuns().forEach(run -> run.failures.forgetFailures(ErrorCode.ACCESS_DENIED));
-    markChanged();
-    return true;
-  }
-
-  /** Called when a worker has written to a table, or the leader could not reach one. */
-  public void forgetMountCheck() {
-    mountRechecked = false;
-  }
-
-  public void markVolumesChecked() {
-    mountSuspected = false;
-    volumesChecked = true;
   }
 
   public boolean isAwaitingAdoption() {

@@ -200,7 +200,7 @@ public final class StageRuntime {
 
   public void resetRetryCounts(TaskRange acceptedTasks) {
     if (stage.findTarget() != null) {
-      job.forgetMountCheck();
+      job.volumes.allowRecheck();
     }
     failureCounts.resetCounts(acceptedTasks);
     firstFailureMillis.clear();

@@ -8,6 +8,7 @@ import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.table.Volume;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.jobs.JobRuntime;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRuntime;
 import io.lineal.scheduler.jobs.TimelineKind;
@@ -110,7 +111,7 @@ final class BatchFailures {
     if (WORKER_INDEPENDENT_CODES.contains(code)
         || (!transientFailure
             && run.failures.hasQuorum(batch.tasks(), code)
-            && !(isMissingVolume(run, message) && run.job.tryRecheckMount()))) {
+            && !(isMissingVolume(run, message) && tryRecheckVolumes(run.job)))) {
       // Only a quorum shows that the rows made a function fail, and not one worker's environment.
       if (code != ErrorCode.USER_FUNCTION_FAILED || !rollbacks.tryRollBackBeforeError(run, code)) {
         lifecycle.stopJob(run.job, code, message);
@@ -153,6 +154,15 @@ final class BatchFailures {
   /** A worker cannot always tell its own misconfiguration from an outage of the table's mount. */
   private static boolean isMissingVolume(StageRuntime run, String message) {
     return run.stage.findTarget() != null && message.startsWith(Volume.WORKER_ERROR_PREFIX);
+  }
+
+  private static boolean tryRecheckVolumes(JobRuntime job) {
+    if (!job.volumes.tryRequestRecheck()) {
+      return false;
+    }
+    job.getRuns().forEach(run -> run.failures.forgetFailures(ErrorCode.ACCESS_DENIED));
+    job.markChanged();
+    return true;
   }
 
   private void handleFullDisk(

@@ -94,7 +94,7 @@ public final class Commits {
       runTransaction(job, Command.RunTransaction.Goal.STOP);
     } else if (stop != null && !(staged && nextTable == null)) {
       lifecycle.stopJob(job, stop.code(), stop.message());
-    } else if (!staged && nextTable != null && !job.isMountConfirmed()) {
+    } else if (!staged && nextTable != null && !job.volumes.isConfirmed()) {
       job.setCommitRequestId(ids.allocateSequence());
       job.channel.issueCommand(
           new Command.CheckVolumes(job.state.getSubmission(), job.getCommitRequestId()));
@@ -276,7 +276,7 @@ public final class Commits {
   public void handleVolumesChecked(Event.VolumesChecked event) {
     JobRuntime job = takeRequest(event.jobId(), event.requestId());
     if (job != null) {
-      job.markVolumesChecked();
+      job.volumes.markConfirmed();
     }
   }
 
@@ -401,7 +401,7 @@ public final class Commits {
   private void retryLater(String jobId, long requestId, String message) {
     JobRuntime job = takeRequest(jobId, requestId);
     if (job != null) {
-      job.forgetMountCheck();
+      job.volumes.allowRecheck();
       job.setLastError("the commit failed: " + message);
       job.markLateWritesPossible();
       // An id that no command carries blocks the next step until the timer takes it.

@@ -192,7 +192,9 @@ public final class JobReconciler {
     boolean awaitingWorkers =
         job.isAwaitingAdoption()
             || (job.isAwaitingRegistrations() && replicas.getStage(run).hasUnreadableSegments());
-    if (active && !awaitingWorkers && (run.stage.findTarget() == null || job.isMountConfirmed())) {
+    if (active
+        && !awaitingWorkers
+        && (run.stage.findTarget() == null || job.volumes.isConfirmed())) {
       boolean runnable = replicas.mayStartReaders(run) && !replicas.isWaitingForRestores(run);
       (runnable ? job.runnableStages : job.blockedStages).add(run);
     }

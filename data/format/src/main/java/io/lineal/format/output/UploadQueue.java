@@ -85,7 +85,7 @@ public final class UploadQueue implements AutoCloseable {
     if (isClosed) {
       throw new CancellationException("The batch ended before the upload started");
     }
-    OptionalInt preferred = store.findPreferredServer(name.uriPrefix());
+    OptionalInt preferred = store.locateObject(name.uriPrefix()).findPreferredServer();
     List<String> candidateUris =
         ObjectPlacement.listCandidateUris(
             store,

@@ -1,7 +1,6 @@
 package io.lineal.storage.file;
 
 import io.lineal.core.DiskSpace;
-import io.lineal.storage.KnownMounts;
 import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -29,9 +28,6 @@ public final class AtomicFiles {
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final DurableDirectories DIRECTORIES =
       new DurableDirectories(AtomicFiles::syncDirectory);
-
-  /** A write would otherwise create its directories below an empty mount point. */
-  private static final KnownMounts MOUNTS = KnownMounts.PROCESS_MOUNTS;
 
   private AtomicFiles() {}
 
@@ -72,7 +68,8 @@ public final class AtomicFiles {
       throws IOException {
     Path directory = Objects.requireNonNull(target.getParent());
     if (!Files.isDirectory(directory)) {
-      MOUNTS.checkMounted(Uris.convertToUri(directory));
+      // The write would otherwise create its directories below an empty mount point.
+      KnownMounts.PROCESS_MOUNTS.checkMounted(Uris.convertToUri(directory));
     }
     // Also before the write, because a refused one would leave its new directories.
     if (minFreeBytes > 0) {

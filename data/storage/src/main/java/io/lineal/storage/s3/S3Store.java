@@ -2,6 +2,7 @@ package io.lineal.storage.s3;
 
 import io.lineal.storage.DelegatedAccess;
 import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.ObjectLocation;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.StoreMetrics.Operation;
 import io.lineal.storage.StoreProvider;
@@ -79,7 +80,7 @@ public final class S3Store implements StoreProvider.CloseableStore {
 
   @Override
   public byte @Nullable [] readObject(String uri) {
-    S3Location location = locateObject(uri);
+    S3Location location = resolveLocation(uri);
     GetObjectRequest request =
         GetObjectRequest.builder().bucket(location.bucket()).key(location.key()).build();
     return retrier
@@ -107,7 +108,8 @@ public final class S3Store implements StoreProvider.CloseableStore {
       return;
     }
     // A server that has the object is the right one, so a scan need not wait for many markers.
-    S3Location location = getServerCount(uri) > 1 ? S3Location.parseUri(uri) : locateObject(uri);
+    S3Location location =
+        locateObject(uri).getServerCount() > 1 ? S3Location.parseUri(uri) : resolveLocation(uri);
     try {
       transfers.readRange(location, expectedVersion, offset, target);
     } catch (ObjectChangedException e) {
@@ -130,45 +132,45 @@ public final class S3Store implements StoreProvider.CloseableStore {
 
   @Override
   public PendingWrite prepareWrite(String uri, byte[] content) {
-    return uploads.prepareWrite(locateObject(uri), content);
+    return uploads.prepareWrite(resolveLocation(uri), content);
   }
 
   @Override
   public PendingWrite prepareCopy(String sourceUri, String targetUri) {
-    if (getServerIndex(sourceUri) == getServerIndex(targetUri)) {
-      return uploads.prepareCopy(locateObject(sourceUri), locateObject(targetUri));
+    if (locateObject(sourceUri).getServerIndex() == locateObject(targetUri).getServerIndex()) {
+      return uploads.prepareCopy(resolveLocation(sourceUri), resolveLocation(targetUri));
     }
     // The servers of a sharded bucket cannot copy between each other.
     ObjectInfo source = findObject(sourceUri);
     if (source == null) {
       throw ObjectChangedException.createForMissingObject(sourceUri);
     }
-    return uploads.prepareTransfer(this, source, locateObject(targetUri));
+    return uploads.prepareTransfer(this, source, resolveLocation(targetUri));
   }
 
   @Override
   public void completeWrite(PendingWrite write) {
-    uploads.completeWrite(locateObject(write.uri()), write.id());
+    uploads.completeWrite(resolveLocation(write.uri()), write.id());
   }
 
   @Override
   public void revokeWrite(PendingWrite write) {
-    uploads.revokeWrite(locateObject(write.uri()), write.id());
+    uploads.revokeWrite(resolveLocation(write.uri()), write.id());
   }
 
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
-    return transfers.putConditionally(locateObject(uri), content, null);
+    return transfers.putConditionally(resolveLocation(uri), content, null);
   }
 
   @Override
   public boolean putIfVersion(String uri, String expectedVersion, byte[] content) {
-    return transfers.putConditionally(locateObject(uri), content, expectedVersion);
+    return transfers.putConditionally(resolveLocation(uri), content, expectedVersion);
   }
 
   @Override
   public @Nullable ObjectInfo findObject(String uri) {
-    S3Location location = locateObject(uri);
+    S3Location location = resolveLocation(uri);
     if (location.key().isEmpty()) {
       return null;
     }
@@ -253,11 +255,11 @@ public final class S3Store implements StoreProvider.CloseableStore {
   public void deleteObjects(List<String> uris) {
     if (uris.size() == 1) {
       // One object needs no other thread.
-      var _ = deleteBatch(List.of(locateObject(uris.getFirst())));
+      var _ = deleteBatch(List.of(resolveLocation(uris.getFirst())));
       return;
     }
     uris.stream()
-        .map(this::locateObject)
+        .map(this::resolveLocation)
         .collect(
             Collectors.groupingBy(
                 location ->
@@ -273,28 +275,34 @@ public final class S3Store implements StoreProvider.CloseableStore {
   }
 
   @Override
-  public int getServerCount(String uri) {
-    return endpoints.getEndpoints(S3Location.parseUri(uri).bucket()).size();
-  }
+  public ObjectLocation locateObject(String uri) {
+    S3Location location = S3Location.parseUri(uri);
+    return new ObjectLocation() {
+      @Override
+      public int getServerCount() {
+        return endpoints.getEndpoints(location.bucket()).size();
+      }
 
-  @Override
-  public OptionalInt findPreferredServer(String uri) {
-    return transfers.findPreferredServer(S3Location.parseUri(uri));
-  }
+      @Override
+      public int getServerIndex() {
+        return endpoints.computeEndpointIndex(location);
+      }
 
-  @Override
-  public String getServerName(String uri) {
-    return endpoints.selectEndpoint(S3Location.parseUri(uri)).toString();
-  }
+      @Override
+      public String getServerName() {
+        return endpoints.selectEndpoint(location).toString();
+      }
 
-  @Override
-  public int getServerIndex(String uri) {
-    return endpoints.computeEndpointIndex(S3Location.parseUri(uri));
-  }
+      @Override
+      public OptionalInt findPreferredServer() {
+        return transfers.findPreferredServer(location);
+      }
 
-  @Override
-  public boolean isThrottled(String uri) {
-    return retrier.isThrottled(S3Location.parseUri(uri));
+      @Override
+      public boolean isThrottled() {
+        return retrier.isThrottled(location);
+      }
+    };
   }
 
   @Override
@@ -431,7 +439,7 @@ public final class S3Store implements StoreProvider.CloseableStore {
             });
   }
 
-  private S3Location locateObject(String uri) {
+  private S3Location resolveLocation(String uri) {
     S3Location location = S3Location.parseUri(uri);
     verifyServer(location);
     return location;

@@ -63,6 +63,12 @@ class FencedLogScheduleTest {
       return epochs.size();
     }
 
+    /** Each deletion can fail or be delayed by itself. */
+    @Override
+    public void deleteObjects(List<String> uris) {
+      uris.forEach(uri -> super.deleteObjects(List.of(uri)));
+    }
+
     @Override
     protected <T> T runRequest(String uri, Supplier<T> request) {
       Runnable action =

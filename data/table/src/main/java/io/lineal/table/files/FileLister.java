@@ -3,11 +3,11 @@ package io.lineal.table.files;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
-import io.lineal.storage.KnownMounts;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.location.Globs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,8 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -52,16 +52,16 @@ public final class FileLister {
   private final Store store;
   private final RecursiveLister recursiveLister;
   private final Map<String, Optional<Store.ObjectInfo>> filesByLiteralUri = new HashMap<>();
-  private final KnownMounts mounts;
+  private final VolumeGuard volumeGuard;
 
   public FileLister(Store store) {
-    this(store, KnownMounts.PROCESS_MOUNTS);
+    this(store, new VolumeGuard(store));
   }
 
-  FileLister(Store store, KnownMounts mounts) {
+  FileLister(Store store, VolumeGuard volumeGuard) {
     this.store = store;
     this.recursiveLister = new RecursiveLister(store);
-    this.mounts = mounts;
+    this.volumeGuard = volumeGuard;
   }
 
   RecursiveLister getRecursiveLister() {
@@ -172,16 +172,15 @@ public final class FileLister {
   /** Refuses a listing that enters a directory which has lost its mount, or is being restored. */
   void checkMounts(String rootUri, List<String> globSegments) {
     RestoreMarkers.checkAncestors(rootUri);
-    Set<String> missingMountPoints =
-        Uris.isLocal(rootUri) ? mounts.findMissingMountPoints() : Set.of();
-    if (!missingMountPoints.isEmpty()) {
-      checkMounts(rootUri, globSegments, missingMountPoints);
+    Consumer<String> mountCheck = Uris.isLocal(rootUri) ? volumeGuard.createListingCheck() : null;
+    if (mountCheck != null) {
+      checkMounts(rootUri, globSegments, mountCheck);
     }
   }
 
   private void checkMounts(
-      String directoryUri, List<String> segments, Set<String> missingMountPoints) {
-    mounts.checkMounted(directoryUri, missingMountPoints);
+      String directoryUri, List<String> segments, Consumer<String> mountCheck) {
+    mountCheck.accept(directoryUri);
     boolean isRecursive = segments.isEmpty() || segments.getFirst().equals("**");
     if (!isRecursive && segments.size() == 1) {
       return;
@@ -191,7 +190,7 @@ public final class FileLister {
     for (String uri : store.listDirectory(directoryUri).directoryUris()) {
       String name = Uris.getFileName(uri);
       if (matcher.test(name) && !isHiddenName(name)) {
-        checkMounts(uri, remainder, missingMountPoints);
+        checkMounts(uri, remainder, mountCheck);
       }
     }
   }

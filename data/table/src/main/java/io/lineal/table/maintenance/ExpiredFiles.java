@@ -4,7 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.ExpiryIntents;
 import io.lineal.table.export.NameHashes;
 import io.lineal.table.iceberg.Manifests;
@@ -223,7 +223,7 @@ public final class ExpiredFiles {
     String directoryUri = JobRecords.getDirectoryUri(uri);
     if (Uris.isLocal(uri)
         && retainedDirectoryUris.add(directoryUri)
-        && Volumes.resemblesMountPoint(directoryUri)) {
+        && VolumeGuard.resemblesMountPoint(directoryUri)) {
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE,
           "No expired file was deleted, because the table's directory %s is empty or missing. Mount it and repeat the command; if its files are lost, create any file there"

@@ -6,7 +6,6 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -32,7 +31,7 @@ final class OutsideProbes {
       }
       // A local table that has no directory yet is probed in its parent.
       if (Uris.isLocal(target.location())) {
-        directoryUris.add(Volumes.getParentUri(target.location()));
+        directoryUris.add(Uris.getParentUri(target.location()));
       }
     }
     List<String> uris =

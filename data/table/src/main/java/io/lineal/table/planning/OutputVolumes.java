@@ -5,13 +5,10 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.Volume;
-import io.lineal.storage.KnownMounts;
-import io.lineal.storage.MissingMounts;
-import io.lineal.storage.MountRecords;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.storage.Volumes;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.MetadataCatalog;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.location.TableDefinition;
@@ -27,13 +24,13 @@ import org.jspecify.annotations.Nullable;
 /** Pins the local directories below which a job writes. Usually that is only the warehouse. */
 public final class OutputVolumes {
   private final Store store;
-  private final Volumes volumes;
+  private final VolumeGuard volumes;
   private final @Nullable String warehouseUri;
   private final Map<String, Volume> volumesByRootUri = new LinkedHashMap<>();
 
   private OutputVolumes(Store store, @Nullable String warehouseUri) {
     this.store = store;
-    this.volumes = new Volumes(store);
+    this.volumes = new VolumeGuard(store);
     this.warehouseUri = warehouseUri;
   }
 
@@ -51,7 +48,7 @@ public final class OutputVolumes {
       outputs.pinDirectory(target, target.location() + "/metadata");
       outputs.pinDirectory(target, target.dataLocation());
     }
-    outputs.volumesByRootUri.values().forEach(MountRecords.openForProcess()::recordVolume);
+    outputs.volumesByRootUri.values().forEach(outputs.volumes::recordVolume);
     return List.copyOf(outputs.volumesByRootUri.values());
   }
 
@@ -67,19 +64,19 @@ public final class OutputVolumes {
             .filter(directoryUri -> directoryUri.startsWith(uri))
             .distinct()
             .toList();
-    directoryUris.forEach(MissingMounts::checkMounted);
+    VolumeGuard volumes = new VolumeGuard(store);
+    directoryUris.forEach(volumes::checkMounted);
     RestoreMarkers.checkAncestors(uri);
-    Volumes volumes = new Volumes(store);
     List<Volume> pinned =
         directoryUris.stream()
             .map(directoryUri -> volumes.selectRoot(uri, directoryUri))
             .distinct()
-            .filter(Volumes::canPinVolume)
+            .filter(VolumeGuard::canPinVolume)
             .map(volumes::tryPinVolume)
             .toList();
     // After an unmount in between, the identity is that of the mount point.
-    directoryUris.forEach(KnownMounts.PROCESS_MOUNTS::checkMounted);
-    pinned.forEach(MountRecords.openForProcess()::recordVolume);
+    directoryUris.forEach(volumes::checkMounted);
+    pinned.forEach(volumes::recordVolume);
     return pinned;
   }
 
@@ -106,14 +103,14 @@ public final class OutputVolumes {
     if (Uris.isRemote(directoryUri)) {
       return;
     }
-    MissingMounts.checkMounted(directoryUri);
+    volumes.checkMounted(directoryUri);
     RestoreMarkers.checkAncestors(directoryUri);
     checkTableVisible(target, directoryUri);
     volumesByRootUri.computeIfAbsent(
         volumes.selectRoot(selectAncestor(target, directoryUri), directoryUri),
         volumes::tryPinVolume);
     // After an unmount in between, the identity is that of the mount point.
-    KnownMounts.PROCESS_MOUNTS.checkMounted(directoryUri);
+    volumes.checkMounted(directoryUri);
   }
 
   /** A new table's own directory is avoided, because a job that fails must not leave it behind. */
@@ -121,22 +118,22 @@ public final class OutputVolumes {
     String location = target.location();
     if (warehouseUri != null
         && directoryUri.startsWith(Uris.resolveUri(warehouseUri, ""))
-        && Volumes.canPinVolume(warehouseUri)) {
+        && VolumeGuard.canPinVolume(warehouseUri)) {
       return warehouseUri;
     }
     if (!(directoryUri + "/").startsWith(location + "/")) {
       return directoryUri;
     }
     return Files.exists(Uris.convertToPath(location), LinkOption.NOFOLLOW_LINKS)
-            || !Volumes.canPinVolume(Volumes.getParentUri(location))
+            || !VolumeGuard.canPinVolume(Uris.getParentUri(location))
         ? location
-        : Volumes.getParentUri(location);
+        : Uris.getParentUri(location);
   }
 
   /** For a process that has never had a mount, the only evidence of it is the table's files. */
   private void checkTableVisible(TableTarget target, String directoryUri) {
     if (target.baseSnapshotId() == null
-        || Volumes.hasEntries(directoryUri)
+        || VolumeGuard.hasEntries(directoryUri)
         || !store.listObjects(directoryUri).isEmpty()) {
       return;
     }

@@ -1,9 +1,9 @@
 package io.lineal.table.planning;
 
 import io.lineal.core.table.TableBase;
-import io.lineal.storage.MissingMounts;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.MetadataCatalog;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.TableChanges;
@@ -131,7 +131,7 @@ final class PinnedTables {
   private PinnedTable loadTable(MetadataCatalog catalog) {
     TableMetadata metadata = loadMetadata(catalog.getAddress(), catalog::loadMetadata);
     if (metadata == null) {
-      MissingMounts.checkMounted(Uris.resolveUri(catalog.getAddress(), "metadata"));
+      VolumeGuard.checkProcessMounts(Uris.resolveUri(catalog.getAddress(), "metadata"));
       RestoreMarkers.checkAncestors(catalog.getAddress());
     }
     // A copy of a table, or one of its metadata files, has its UUID but does not follow its writes.

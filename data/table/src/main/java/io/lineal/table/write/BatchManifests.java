@@ -109,7 +109,7 @@ public final class BatchManifests {
         Math.ceilDiv(
             MAX_METRICS_COUNT, files.getFirst().metrics().size() + ENTRY_OVERHEAD_METRICS_COUNT);
     // A server that has just stored a file needs no probe.
-    int serverNumber = store.getServerIndex(files.getLast().uri());
+    int serverNumber = store.locateObject(files.getLast().uri()).getServerIndex();
     return files.stream()
         .gather(Gatherers.windowFixed(maxFileCount))
         .map(

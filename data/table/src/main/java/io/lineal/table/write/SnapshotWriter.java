@@ -193,7 +193,7 @@ public final class SnapshotWriter {
     return formatUri.apply(
         catalog instanceof DirectoryCatalog directory
             ? ObjectPlacement.selectIndex(
-                store, store.getServerIndex(directory.getCommitUri(base)), formatUri)
+                store, store.locateObject(directory.getCommitUri(base)).getServerIndex(), formatUri)
             : 0);
   }
 

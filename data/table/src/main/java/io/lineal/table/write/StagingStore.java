@@ -2,6 +2,7 @@ package io.lineal.table.write;
 
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.ForwardingStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * reads some files repeatedly. For an object store, this one reads ahead, caches small manifests,
  * and writes small objects in the background. Thread-safe.
  */
-public final class StagingStore implements Store {
+public final class StagingStore extends ForwardingStore {
   /** Larger objects, and further ones, pass through, which bounds the memory. */
   private static final int MAX_OBJECT_BYTES = 256 << 10;
 
@@ -31,6 +32,7 @@ public final class StagingStore implements Store {
   private final Map<String, BackgroundRequest<String>> writesByUri = new ConcurrentHashMap<>();
 
   public StagingStore(Store store) {
+    super(store);
     this.store = store;
   }
 
@@ -100,6 +102,13 @@ public final class StagingStore implements Store {
     startWrite(uri, () -> store.putObject(uri, List.of(ByteBuffer.wrap(bytes))));
   }
 
+  /** A buffered write returns before any server could be found busy. */
+  @Override
+  public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
+    putObject(candidateUris.getFirst(), content);
+    return candidateUris.getFirst();
+  }
+
   /** For an object of this attempt, {@link #awaitWrites} fails unless the server refuses it too. */
   @Override
   public boolean putIfAbsent(String uri, byte[] content) {
@@ -111,22 +120,10 @@ public final class StagingStore implements Store {
   }
 
   @Override
-  public List<ObjectInfo> listObjects(String directoryUri) {
-    return getCurrentStore(directoryUri).listObjects(directoryUri);
-  }
-
-  @Override
   public ObjectPage listPage(String directoryUri, @Nullable String token) {
     BackgroundRequest<ObjectPage> page =
         token == null ? firstPagesByUri.remove(directoryUri) : null;
-    return page != null
-        ? page.awaitResult()
-        : getCurrentStore(directoryUri).listPage(directoryUri, token);
-  }
-
-  @Override
-  public DirectoryListing listDirectory(String directoryUri) {
-    return getCurrentStore(directoryUri).listDirectory(directoryUri);
+    return page != null ? page.awaitResult() : super.listPage(directoryUri, token);
   }
 
   @Override
@@ -135,18 +132,7 @@ public final class StagingStore implements Store {
         .flatMap(page -> page.awaitResult().objects().stream())
         .filter(object -> object.uri().equals(uri))
         .findFirst()
-        .orElseGet(() -> getCurrentStore(uri).findObject(uri));
-  }
-
-  @Override
-  public List<ObjectInfo> findObjects(String directoryUri, List<String> names) {
-    return getCurrentStore(directoryUri).findObjects(directoryUri, names);
-  }
-
-  @Override
-  public void readRange(
-      String uri, @Nullable String expectedVersion, long offset, ByteBuffer target) {
-    getCurrentStore(uri).readRange(uri, expectedVersion, offset, target);
+        .orElseGet(() -> super.findObject(uri));
   }
 
   @Override
@@ -154,22 +140,13 @@ public final class StagingStore implements Store {
     throw new UnsupportedOperationException("Only cleanup deletes staged files");
   }
 
+  /** Waits until the store has this attempt's writes to {@code uri}, or below it. */
   @Override
-  public int getServerCount(String uri) {
-    return store.getServerCount(uri);
-  }
-
-  @Override
-  public int getServerIndex(String uri) {
-    return store.getServerIndex(uri);
-  }
-
-  /** Returns the store once it has this attempt's writes to {@code uri}, or below it. */
-  private Store getCurrentStore(String uri) {
+  protected <T extends @Nullable Object> T runRequest(String uri, Supplier<T> request) {
     if (writesByUri.keySet().stream().anyMatch(writtenUri -> writtenUri.startsWith(uri))) {
       awaitWrites();
     }
-    return store;
+    return request.get();
   }
 
   private boolean isBuffered(String uri, long size) {

@@ -3,11 +3,11 @@ package io.lineal.table.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.storage.KnownMounts;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.VolumeGuard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,7 +104,8 @@ class FileListerTest {
     Path mountTable =
         Files.writeString(
             directory.resolve("mountinfo"), "2 1 0:1 / " + mountPoint + " rw - tmpfs none rw\n");
-    FileLister lister = new FileLister(Stores.create(), new KnownMounts(mountTable));
+    FileLister lister =
+        new FileLister(Stores.create(), new VolumeGuard(Stores.create(), mountTable));
     Files.writeString(mountTable, "");
     String uri = Uris.convertToUri(directory) + "/" + pattern;
 

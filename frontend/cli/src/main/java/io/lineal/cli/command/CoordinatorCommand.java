@@ -5,7 +5,6 @@ import io.lineal.cli.launch.ClusterSupervisor;
 import io.lineal.cli.launch.LocalCredentials;
 import io.lineal.cli.launch.SampleJobs;
 import io.lineal.cli.launch.SecurityOptions;
-import io.lineal.cli.launch.StateMounts;
 import io.lineal.cli.launch.UserSecrets;
 import io.lineal.cli.option.Converters;
 import io.lineal.cli.option.NamedTokenOptions;
@@ -15,6 +14,7 @@ import io.lineal.cli.process.Logging;
 import io.lineal.connect.rpc.ConnectServer;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.common.CoordinatorConfig;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.rpc.Addresses;
@@ -24,6 +24,7 @@ import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.location.TableDefinition;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -184,7 +185,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
   private static void createStateDirectory(String stateUri) {
     try {
       if (Uris.isLocal(stateUri)) {
-        StateMounts.checkMount(stateUri);
+        new VolumeGuard(Stores.create())
+            .checkStateDirectory(stateUri, new StateLayout(stateUri).getLogDirectory());
         Directories.createPrivateDirectory(Uris.convertToPath(stateUri));
       }
     } catch (IOException e) {

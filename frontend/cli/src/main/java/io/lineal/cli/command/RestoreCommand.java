@@ -2,11 +2,12 @@ package io.lineal.cli.command;
 
 import io.lineal.backup.Backup;
 import io.lineal.backup.Restore;
-import io.lineal.cli.launch.StateMounts;
+import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.VolumeGuard;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,7 +60,8 @@ public final class RestoreCommand implements Runnable {
       }
       String stateUri = roots.getOrDefault(Backup.STATE, "");
       if (!isCheckOnly && Uris.isLocal(stateUri)) {
-        StateMounts.checkMount(stateUri);
+        new VolumeGuard(Stores.create())
+            .checkStateDirectory(stateUri, new StateLayout(stateUri).getLogDirectory());
       }
       Backup.Summary summary =
           isCheckOnly ? restore.verifyFiles(roots) : restore.restoreFiles(roots);

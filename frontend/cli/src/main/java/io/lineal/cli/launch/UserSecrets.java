@@ -17,7 +17,7 @@ import java.nio.file.Path;
 public final class UserSecrets {
   private UserSecrets() {}
 
-  static Path getDirectory() {
+  public static Path getDirectory() {
     String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
     return stateHome.isEmpty()
         ? Path.of(System.getProperty("user.home"), ".local/state/lineal")

@@ -2,9 +2,10 @@ package io.lineal.simulator.model;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.ForwardingStore;
 import io.lineal.storage.MemoryStore;
-import io.lineal.storage.MountedStore;
 import io.lineal.storage.Store;
+import io.lineal.storage.file.VolumeGuard;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +21,18 @@ final class FaultyStore implements Store {
 
   FaultyStore(World world) {
     this.world = world;
-    Store mount = new StateMount(world, fileSystem);
+    // While it is unmounted, the state directory shows the mount point's own files.
+    Store mountPoint = new MemoryStore();
+    Store mount =
+        new ForwardingStore(
+            (String uri) ->
+                world.commitFaults.isStateUnmounted() && uri.startsWith(STATE_DIRECTORY)
+                    ? mountPoint
+                    : fileSystem);
     objects =
         world.removedProtection == RemovedProtection.MOUNT_CHECK
             ? mount
-            : MountedStore.guardDirectory(mount, STATE_DIRECTORY);
+            : new VolumeGuard(mount).guardDirectory(STATE_DIRECTORY);
   }
 
   /** Returns the objects, for access without faults. */

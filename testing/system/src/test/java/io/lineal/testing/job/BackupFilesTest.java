@@ -9,11 +9,11 @@ import io.lineal.backup.Restore;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.fixtures.RestCatalogServer;
-import io.lineal.storage.MountRecords;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.rest.RestClient;
 import io.lineal.testing.faults.CrashFunctions;
 import io.lineal.testing.faults.workload.FunctionJars;
@@ -49,7 +49,7 @@ class BackupFilesTest {
 
   @AfterEach
   void forgetMounts() {
-    MountRecords.setProcessDirectory(null);
+    VolumeGuard.setRecordDirectory(null);
   }
 
   @Test
@@ -270,7 +270,7 @@ class BackupFilesTest {
     Files.write(
         records.resolve("volume-" + UUID.nameUUIDFromBytes(mountPoint.getBytes(UTF_8))),
         List.of(mountPoint, "id"));
-    MountRecords.setProcessDirectory(records);
+    VolumeGuard.setRecordDirectory(records);
   }
 
   private void checkState() {

@@ -232,14 +232,15 @@ public final class Checkpoints {
 
   /** Returns null unless the bucket is sharded. */
   private @Nullable String findSecondUri(String uri) {
-    if (store.getServerCount(uri) == 1) {
+    if (store.locateObject(uri).getServerCount() == 1) {
       return null;
     }
     String secondUri;
     int number = 1;
     do {
       secondUri = uri + "." + number++;
-    } while (store.getServerIndex(secondUri) == store.getServerIndex(uri));
+    } while (store.locateObject(secondUri).getServerIndex()
+        == store.locateObject(uri).getServerIndex());
     return secondUri;
   }
 

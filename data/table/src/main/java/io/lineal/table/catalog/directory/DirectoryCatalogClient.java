@@ -6,10 +6,10 @@ import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.core.table.Volume;
-import io.lineal.storage.MissingMounts;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.ChangeContext;
@@ -266,7 +266,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
             .map(name -> CatalogNames.appendLevel(namespace, name))
             .anyMatch(
                 child ->
-                    MissingMounts.lacksMount(formatUri(child))
+                    new VolumeGuard(store).findMissingMount(formatUri(child)) != null
                         || classifyDirectory(child) != EntryKind.EMPTY)
         || !listViews(namespace).isEmpty();
   }
@@ -315,7 +315,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   /** An empty mount point would look like a namespace without tables and views. */
   private String locateDirectory(Namespace namespace) {
     String uri = formatUri(namespace);
-    MissingMounts.checkMounted(uri);
+    VolumeGuard.checkProcessMounts(uri);
     return uri;
   }
 

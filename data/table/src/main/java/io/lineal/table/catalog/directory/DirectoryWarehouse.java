@@ -2,10 +2,10 @@ package io.lineal.table.catalog.directory;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.storage.MissingMounts;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.Warehouse;
@@ -158,7 +158,7 @@ public final class DirectoryWarehouse implements Warehouse {
     String entryUri =
         appendParts(
             uris.size() > 1 ? exactUri : uris.getFirst(), parts.subList(partCount, parts.size()));
-    MissingMounts.checkMounted(Uris.resolveUri(entryUri, "metadata"));
+    VolumeGuard.checkProcessMounts(Uris.resolveUri(entryUri, "metadata"));
     return entryUri;
   }
 

@@ -1,9 +1,11 @@
-package io.lineal.storage;
+package io.lineal.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +20,7 @@ class KnownMountsTest {
     String tableUri = Uris.convertToUri(warehouse.resolve("t"));
     String mountLine = " 1 0:1 / " + warehouse + " rw - tmpfs none rw\n";
     Path mountTable = Files.writeString(directory.resolve("mountinfo"), "20" + mountLine);
-    KnownMounts mounts = new KnownMounts(mountTable);
+    VolumeGuard mounts = new VolumeGuard(Stores.create(), mountTable);
 
     Files.writeString(mountTable, "");
 

@@ -1,10 +1,14 @@
-package io.lineal.storage;
+package io.lineal.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.Volume;
+import io.lineal.storage.ForwardingStore;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rename and an edit of the mount table stand for an unmount. */
-class VolumesTest {
+class VolumeGuardTest {
   private interface FileAction {
     void runAction() throws IOException;
   }
@@ -28,7 +32,7 @@ class VolumesTest {
   private Path root;
   private String rootUri;
   private MountTable mountTable;
-  private Volumes volumes;
+  private VolumeGuard volumes;
   private Volume volume;
 
   @BeforeEach
@@ -37,7 +41,7 @@ class VolumesTest {
     rootUri = Uris.convertToUri(root);
     mountTable = new MountTable(directory.resolve("mountinfo"));
     writeMountTable(root, "server:/lake");
-    volumes = new Volumes(store, mountTable);
+    volumes = new VolumeGuard(store, mountTable.file());
     volume = volumes.pinVolume(rootUri);
   }
 
@@ -107,7 +111,7 @@ class VolumesTest {
 
   @Test
   void unpinnedVolumeIsGuardedFromItsFirstRequest() throws IOException {
-    Store guarded = MountedStore.guardVolumes(store, List.of(), mountTable);
+    Store guarded = volumes.guardVolumes(List.of());
     assertThat(guarded.readObject(rootUri + "/t/file")).isNull();
     unmountRoot();
 
@@ -128,8 +132,23 @@ class VolumesTest {
         .isEqualTo(rootUri + "/linked");
   }
 
+  @Test
+  void volumeThatAWorkerLacksIsAnOutageOnlyAfterAnUnmount() throws IOException {
+    Files.writeString(mountTable.file(), "");
+    VolumeGuard worker = new VolumeGuard(store, mountTable.file());
+    writeMountTable(root, "server:/lake");
+    worker.checkWorkerVolume(volume);
+
+    Files.delete(root.resolve(Volume.IDENTITY_FILE_NAME));
+    assertThatThrownBy(() -> worker.checkWorkerVolume(volume))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ACCESS_DENIED);
+    Files.writeString(mountTable.file(), "");
+    assertThatThrownBy(() -> worker.checkWorkerVolume(volume))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+  }
+
   private Store guardStore(Store delegate) {
-    return MountedStore.guardVolumes(delegate, List.of(volume), mountTable);
+    return new VolumeGuard(delegate, mountTable.file()).guardVolumes(List.of(volume));
   }
 
   private Store interceptWrite(FileAction action) {

@@ -1,7 +1,9 @@
-package io.lineal.storage;
+package io.lineal.storage.file;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.Store;
+import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -47,7 +49,7 @@ final class IdentityCheck {
       boolean isOnDisk,
       FailurePolicy policy) {
     this.store = store;
-    this.uriPrefix = Volumes.getParentUri(identityUri) + "/";
+    this.uriPrefix = Uris.getParentUri(identityUri) + "/";
     this.directory = Uris.convertToPath(uriPrefix);
     this.fileName = Uris.getFileName(identityUri);
     this.isOnDisk = isOnDisk;

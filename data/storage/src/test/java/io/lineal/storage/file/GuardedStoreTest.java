@@ -1,9 +1,15 @@
-package io.lineal.storage;
+package io.lineal.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.ForwardingStore;
+import io.lineal.storage.MemoryStore;
+import io.lineal.storage.Store;
+import io.lineal.storage.Stores;
+import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
@@ -15,7 +21,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class MountedStoreTest {
+class GuardedStoreTest {
   private static final String DIRECTORY = "file:///state";
   private static final String PROBE = DIRECTORY + "/put-if-absent-probe";
   private static final String ROOT_MOUNT = "1 1 8:1 / / rw - ext4 /dev/sda1 rw\n";
@@ -34,7 +40,7 @@ class MountedStoreTest {
             return request.get();
           }
         };
-    Store store = MountedStore.guardDirectory(unmounting, DIRECTORY);
+    Store store = new VolumeGuard(unmounting).guardDirectory(DIRECTORY);
 
     assertThatThrownBy(() -> store.putIfAbsent(DIRECTORY + "/entry", new byte[0]))
         .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
@@ -63,7 +69,7 @@ class MountedStoreTest {
           }
         };
     String stateUri = Uris.convertToUri(state);
-    Store store = MountedStore.guardDirectory(remounting, stateUri);
+    Store store = new VolumeGuard(remounting).guardDirectory(stateUri);
 
     assertThatThrownBy(() -> store.putIfAbsent(stateUri + "/log/lost", new byte[0]))
         .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
@@ -72,7 +78,7 @@ class MountedStoreTest {
 
   @Test
   void directoryOfAnotherClusterIsAnOutage() {
-    Store store = MountedStore.guardDirectory(disk, DIRECTORY);
+    Store store = new VolumeGuard(disk).guardDirectory(DIRECTORY);
     disk.deleteObjects(List.of(PROBE));
     ConditionalWrites.verifyPutIfAbsent(disk, DIRECTORY);
 
@@ -82,7 +88,7 @@ class MountedStoreTest {
 
   @Test
   void outageIsPermanentAfterTheTimeout() {
-    Store store = MountedStore.guardDirectory(disk, DIRECTORY, Duration.ZERO);
+    Store store = new VolumeGuard(disk).guardDirectory(DIRECTORY, Duration.ZERO);
     disk.deleteObjects(List.of(PROBE));
 
     assertThatThrownBy(() -> store.readObject(DIRECTORY + "/key"))
@@ -106,7 +112,7 @@ class MountedStoreTest {
   void deletionAfterARemountIsNoUnmount(@TempDir Path directory) throws IOException {
     String mount = " 1 0:1 / /state rw - tmpfs none rw\n";
     Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2" + mount);
-    Store store = MountedStore.guardDirectory(disk, DIRECTORY, Duration.ZERO, mountTable);
+    Store store = new VolumeGuard(disk, mountTable).guardDirectory(DIRECTORY, Duration.ZERO);
     byte[] probe = disk.readObject(PROBE);
     disk.deleteObjects(List.of(PROBE));
     Files.writeString(mountTable, "");
@@ -130,7 +136,7 @@ class MountedStoreTest {
     Path mountTable =
         Files.writeString(directory.resolve("mountinfo"), ROOT_MOUNT + formatMount(directory));
     String uri = Uris.convertToUri(mountPoint.resolve("state"));
-    Store store = MountedStore.guardDirectory(Stores.create(), uri, Duration.ZERO, mountTable);
+    Store store = new VolumeGuard(Stores.create(), mountTable).guardDirectory(uri, Duration.ZERO);
     Files.move(mountPoint, directory.resolve("disk"));
     Files.createDirectory(mountPoint);
     Files.writeString(mountTable, laterMounts);
@@ -148,6 +154,6 @@ class MountedStoreTest {
 
   @Test
   void forwardsEveryMethodWithADefault() {
-    assertThat(MountedStore.class.getMethods()).noneMatch(Method::isDefault);
+    assertThat(ForwardingStore.class.getMethods()).noneMatch(Method::isDefault);
   }
 }

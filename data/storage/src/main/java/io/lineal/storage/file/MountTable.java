@@ -1,16 +1,24 @@
-package io.lineal.storage;
+package io.lineal.storage.file;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a file in the format of /proc/self/mountinfo at each call. Paths keep its escapes. */
+/**
+ * Reads a file in the format of /proc/self/mountinfo at each call. Paths keep its escapes. Also
+ * parses the mounts that the machine is configured to have.
+ */
 record MountTable(Path file) {
-  static final MountTable PROCESS_TABLE = new MountTable(Path.of("/proc/self/mountinfo"));
+  private static final Pattern WHERE_SETTING = Pattern.compile("Where\\s*=\\s*(/[\\w ./+@:,-]+)");
 
   private static final int ROOT_FIELD = 3;
   private static final int MOUNT_POINT_FIELD = 4;
@@ -24,14 +32,21 @@ record MountTable(Path file) {
 
   /** Describes the innermost mount at or above a directory; null for the root file system. */
   @Nullable String findMount(Path directory) {
+    return findInnermostMount(directory).map(Mount::description).orElse(null);
+  }
+
+  /** Returns the mount point of {@link #findMount}. */
+  @Nullable String findMountPoint(Path directory) {
+    return findInnermostMount(directory).map(Mount::mountPoint).orElse(null);
+  }
+
+  private Optional<Mount> findInnermostMount(Path directory) {
     String escapedDirectory = escapeDirectory(directory);
     return streamMounts()
         .filter(mount -> escapedDirectory.startsWith(mount.mountPoint() + "/"))
         .reduce(
             (first, second) ->
-                first.mountPoint().length() > second.mountPoint().length() ? first : second)
-        .map(Mount::description)
-        .orElse(null);
+                first.mountPoint().length() > second.mountPoint().length() ? first : second);
   }
 
   /** {@code description} is a result of {@link #findMount}, from any machine. */
@@ -54,6 +69,38 @@ record MountTable(Path file) {
         .replace(" ", "\\040")
         .replace("\t", "\\011")
         .replace("\n", "\\012");
+  }
+
+  /** Returns the second field of each entry, which has octal escapes such as \040 for a space. */
+  static List<Path> readMountPoints(Path fstab) {
+    try {
+      return Files.readAllLines(fstab, StandardCharsets.ISO_8859_1).stream()
+          .map(line -> line.strip().split("\\s+", -1))
+          .filter(fields -> fields.length > 1 && !fields[0].startsWith("#"))
+          .filter(fields -> fields[1].matches("/([ -\\[\\]-~]|\\\\[01][0-7]{2})++"))
+          .map(fields -> Path.of(fields[1].translateEscapes()))
+          .toList();
+    } catch (IOException _) {
+      return List.of();
+    }
+  }
+
+  /** Returns the {@code Where} of each mount unit, unless it has quotes, escapes or specifiers. */
+  static List<Path> readMountUnits(Path directory) {
+    List<Path> mountPoints = new ArrayList<>();
+    for (String name : Objects.requireNonNullElse(directory.toFile().list(), new String[0])) {
+      try {
+        if (name.endsWith(".mount")) {
+          Files.readAllLines(directory.resolve(name), StandardCharsets.ISO_8859_1).stream()
+              .map(line -> WHERE_SETTING.matcher(line.strip()))
+              .filter(Matcher::matches)
+              .forEach(setting -> mountPoints.add(Path.of(setting.group(1))));
+        }
+      } catch (IOException _) {
+        // Like an unreadable fstab, it tells nothing.
+      }
+    }
+    return mountPoints;
   }
 
   private Stream<Mount> streamMounts() {
