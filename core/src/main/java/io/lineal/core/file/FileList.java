@@ -3,6 +3,7 @@ package io.lineal.core.file;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -52,8 +53,16 @@ public record FileList(List<FileBlock> blocks, Map<Integer, DeleteGroup> deleteG
   }
 
   public FileList mapFiles(UnaryOperator<InputFile> mapper) {
+    return replaceFiles(streamFiles().map(mapper));
+  }
+
+  public FileList filterFiles(Predicate<InputFile> isKept) {
+    return replaceFiles(streamFiles().filter(isKept));
+  }
+
+  private FileList replaceFiles(Stream<InputFile> files) {
     Builder builder = new Builder();
-    streamFiles().map(mapper).forEachOrdered(builder::addFile);
+    files.forEachOrdered(builder::addFile);
     return builder.buildList().withDeleteGroups(deleteGroups);
   }
 

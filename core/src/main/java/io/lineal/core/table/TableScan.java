@@ -88,6 +88,9 @@ public record TableScan(
   /** The option of a lookup that is asked only for rows that its first scan has not deleted. */
   private static final String SKIPS_DELETES = "skips_deletes";
 
+  /** The option of a scan that emits one row of partition values per file. */
+  private static final String LISTS_FILES = "lists_files";
+
   /** A scan's option: the comma-separated indexes of the columns that all its readers use. */
   private static final String COMMON_COLUMNS = "common_columns";
 
@@ -310,6 +313,19 @@ public record TableScan(
     return markAsCopy()
         .addOption(
             TASK_STARTS, offsets.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  }
+
+  /** Returns a scan that opens no file. Each counts with the size of its row for the task count. */
+  public TableScan markAsListing() {
+    FileList files =
+        getFileList()
+            .withDeleteGroups(Map.of())
+            .mapFiles(file -> new InputFile(file.uri(), Long.BYTES, null, file.partitionValues()));
+    return withSplits(files).withDeletes(null).markAsCopy().addOption(LISTS_FILES, "true");
+  }
+
+  public boolean isListing() {
+    return options.containsKey(LISTS_FILES);
   }
 
   public boolean isCompaction() {

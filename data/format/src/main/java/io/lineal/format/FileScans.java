@@ -11,6 +11,7 @@ import io.lineal.format.deletes.DeleteFilter;
 import io.lineal.format.json.JsonReader;
 import io.lineal.format.parquet.read.ParquetReader;
 import io.lineal.format.scan.FileRange;
+import io.lineal.format.scan.ListingInput;
 import io.lineal.format.scan.ScanInput;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.format.splits.SplitCursor;
@@ -48,6 +49,9 @@ public final class FileScans {
       int taskCount,
       TaskRange tasks,
       ScanMemory memory) {
+    if (scan.isListing()) {
+      return new ListingInput(scan, splits, taskCount);
+    }
     return !scan.appliesDeletes()
         ? openFiles(store, scan, splits, taskCount, tasks, memory)
         : new DeleteFilter(

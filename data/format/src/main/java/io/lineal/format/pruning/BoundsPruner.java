@@ -106,7 +106,7 @@ public final class BoundsPruner {
     Literal maximum = bounds.maximum();
     if (constant.type().isFloatingPoint()) {
       // Writers leave NaN, the largest value in SQL, out of the bounds.
-      maximum = null;
+      maximum = bounds.mayHaveNaNs() ? null : maximum;
       if (minimum != null
           && JavaValues.getValue(minimum) instanceof Double value
           && value.isNaN()) {

@@ -25,6 +25,9 @@ final class CastBounds {
     if (isExactNumeric(source) && isExactNumeric(target) && target.scale() >= source.scale()) {
       return bounds;
     }
+    if (source.equals(DataType.FLOAT) && target.equals(DataType.DOUBLE)) {
+      return bounds;
+    }
     if (!TEMPORAL_KINDS.contains(source.kind()) || !TEMPORAL_KINDS.contains(target.kind())) {
       return ColumnBounds.UNKNOWN;
     }

@@ -7,15 +7,29 @@ import org.jspecify.annotations.Nullable;
  * What is known about one column in a set of rows.
  *
  * @param minimum a lower bound of the values, in the column's type; null if unknown
- * @param maximum an upper bound; null if unknown. Bounds of FLOAT and DOUBLE may exclude NaN
+ * @param maximum an upper bound; null if unknown
  * @param mayHaveValues false only if every row is NULL
+ * @param mayHaveNaNs whether a FLOAT or DOUBLE column may have NaN above {@code maximum}
  */
 public record ColumnBounds(
     Expression.@Nullable Literal minimum,
     Expression.@Nullable Literal maximum,
     boolean mayHaveNulls,
-    boolean mayHaveValues) {
+    boolean mayHaveValues,
+    boolean mayHaveNaNs) {
   public static final ColumnBounds UNKNOWN = new ColumnBounds(null, null, true, true);
+
+  public ColumnBounds(
+      Expression.@Nullable Literal minimum,
+      Expression.@Nullable Literal maximum,
+      boolean mayHaveNulls,
+      boolean mayHaveValues) {
+    this(minimum, maximum, mayHaveNulls, mayHaveValues, true);
+  }
+
+  public ColumnBounds excludeNaNs() {
+    return new ColumnBounds(minimum, maximum, mayHaveNulls, mayHaveValues, false);
+  }
 
   /**
    * Returns the bounds that stored statistics give, or {@link #UNKNOWN} if they contradict each

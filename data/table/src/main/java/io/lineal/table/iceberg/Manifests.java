@@ -64,7 +64,7 @@ public final class Manifests {
           "file_size_in_bytes",
           "key_metadata");
   private static final List<String> METRIC_COLUMNS =
-      List.of("null_value_counts", "lower_bounds", "upper_bounds");
+      List.of("null_value_counts", "nan_value_counts", "lower_bounds", "upper_bounds");
 
   private final Relocation relocation;
   private final StoreFileIO io;

@@ -98,11 +98,15 @@ final class FilePruner {
       return ColumnBounds.UNKNOWN;
     }
     int fieldId = columns.get(column).fieldId();
-    return ColumnBounds.createIfConsistent(
-        decodeBound(column, findMetric(file.lowerBounds(), fieldId)),
-        decodeBound(column, findMetric(file.upperBounds(), fieldId)),
-        findMetric(file.nullValueCounts(), fieldId),
-        file.recordCount());
+    ColumnBounds bounds =
+        ColumnBounds.createIfConsistent(
+            decodeBound(column, findMetric(file.lowerBounds(), fieldId)),
+            decodeBound(column, findMetric(file.upperBounds(), fieldId)),
+            findMetric(file.nullValueCounts(), fieldId),
+            file.recordCount());
+    return Objects.equals(findMetric(file.nanValueCounts(), fieldId), 0L)
+        ? bounds.excludeNaNs()
+        : bounds;
   }
 
   private Expression.@Nullable Literal findPartitionValue(DataFile file, int column) {

@@ -49,6 +49,9 @@ public final class Fallibility {
             || (DATE_TIME_TYPES.contains(source) && DATE_TIME_TYPES.contains(call.type()));
       }
       case "try_cast" -> true;
+      case "to_date" ->
+          call.arguments().size() == 1
+              && DATE_TIME_TYPES.contains(call.arguments().getFirst().type());
       default ->
           switch (FunctionRegistry.getProperties(call).failure()) {
             case NEVER -> true;

@@ -2,6 +2,7 @@ package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
@@ -24,19 +25,24 @@ public final class AddressedTable implements ExtendedTable {
   private final @Nullable Expression filePredicate;
   private final boolean isChangeTarget;
 
+  /** The files that the script removes without reading them. No scan has their rows. */
+  private final Set<String> removedUris;
+
   /**
    * All branches of a table must share {@code fileKeysByUri}, because a commit resolves its removed
    * keys against each of the job's scans of that table.
    */
   public AddressedTable(Catalog.Table table, Map<String, Integer> fileKeysByUri) {
-    this(table, fileKeysByUri, null, true);
+    this(table, fileKeysByUri, null, true, Set.of());
   }
 
   private AddressedTable(
       Catalog.Table table,
       Map<String, Integer> fileKeysByUri,
       @Nullable Expression filePredicate,
-      boolean isChangeTarget) {
+      boolean isChangeTarget,
+      Set<String> removedUris) {
+    this.removedUris = removedUris;
     this.isChangeTarget = isChangeTarget;
     this.table = table;
     this.fileKeysByUri = fileKeysByUri;
@@ -45,14 +51,35 @@ public final class AddressedTable implements ExtendedTable {
 
   /** Returns all rows, with the same addresses, of the files that may match {@code predicate}. */
   AddressedTable selectFiles(Expression predicate) {
-    return new AddressedTable(table, fileKeysByUri, predicate, false);
+    return new AddressedTable(table, fileKeysByUri, predicate, false, removedUris);
   }
 
   /**
    * Returns the same rows and addresses for a query, to which snapshot isolation does not apply.
    */
   AddressedTable createQueryInput() {
-    return new AddressedTable(table, fileKeysByUri, null, false);
+    return new AddressedTable(table, fileKeysByUri, null, false, removedUris);
+  }
+
+  AddressedTable removeFiles(Set<String> uris) {
+    Set<String> allUris = new HashSet<>(removedUris);
+    allUris.addAll(uris);
+    return new AddressedTable(table, fileKeysByUri, filePredicate, isChangeTarget, allUris);
+  }
+
+  /** Returns null if no file is removed. Each removed one must match {@code predicate}. */
+  @Nullable ListingTable listRemovedFiles(Expression predicate) {
+    if (removedUris.isEmpty()) {
+      return null;
+    }
+    TableScan scan = planStoredScan(predicate);
+    FileList files = scan.getFileList().filterFiles(file -> removedUris.contains(file.uri()));
+    if (files.fileCount() != removedUris.size()) {
+      throw new IllegalStateException(
+          "Table %s lists %d of its %d removed files"
+              .formatted(scan.tableName(), files.fileCount(), removedUris.size()));
+    }
+    return new ListingTable(scan.withSplits(files.mapFiles(this::addFileKey)));
   }
 
   @Override
@@ -68,8 +95,17 @@ public final class AddressedTable implements ExtendedTable {
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     Expression rowPredicate = selectConjuncts(pruningPredicate, table);
-    TableScan scan =
-        table.planScan(List.of(), filePredicate == null ? rowPredicate : filePredicate);
+    TableScan scan = planStoredScan(filePredicate == null ? rowPredicate : filePredicate);
+    // filePredicate must not skip the row groups of a selected file.
+    TableScan marked = filePredicate == null ? scan : scan.markAsCopy();
+    FileList files = scan.getFileList().filterFiles(file -> !removedUris.contains(file.uri()));
+    return (isChangeTarget ? marked.markAsChangeTarget() : marked)
+        .withSchema(getSchema(), columns, rowPredicate)
+        .withSplits(files.mapFiles(this::addFileKey));
+  }
+
+  private TableScan planStoredScan(@Nullable Expression predicate) {
+    TableScan scan = table.planScan(List.of(), predicate);
     Set<Integer> fileKeys = new HashSet<>();
     scan.getFileList()
         .streamFiles()
@@ -79,11 +115,7 @@ public final class AddressedTable implements ExtendedTable {
                 throw RowAddresses.createDuplicateFileException(scan.tableName(), file.uri());
               }
             });
-    // filePredicate must not skip the row groups of a selected file.
-    TableScan marked = filePredicate == null ? scan : scan.markAsCopy();
-    return (isChangeTarget ? marked.markAsChangeTarget() : marked)
-        .withSchema(getSchema(), columns, rowPredicate)
-        .mapFiles(this::addFileKey);
+    return scan;
   }
 
   /** Returns the conjuncts of {@code predicate} that use only columns of {@code table}. */

@@ -2,6 +2,7 @@ package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.table.Catalog;
 import io.lineal.core.table.RowAddresses;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
@@ -14,6 +15,7 @@ import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.Plans;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The stored rows of a table, less those that a script has deleted or updated so far. See
@@ -42,6 +44,11 @@ public record RewrittenTable(
             : Expressions.combineDisjuncts(List.of(filePredicate, predicate)));
   }
 
+  /** Removes files unread. The predicate of the next {@link #addRemoval} must match them. */
+  public RewrittenTable removeFiles(Set<String> uris) {
+    return new RewrittenTable(name, table.removeFiles(uris), removals, filePredicate);
+  }
+
   /** Returns the remaining rows, with their address as the last column. */
   public Relation readRows(QueryContext context) {
     Scan scan = createScan(table, context);
@@ -56,8 +63,8 @@ public record RewrittenTable(
 
   /**
    * Returns the input of the write: the remaining rows of each file that loses one, {@code
-   * newRows}, and for each such file a row that has only its key, in a further column. One attempt
-   * of one stage thus decides both the added and the removed files.
+   * newRows}, and for each such or wholly removed file a row that has only its key, in a further
+   * column. One attempt of one stage thus decides both the added and the removed files.
    */
   public Relation createOutput(Relation newRows, QueryContext context) {
     SharedRelation fileKeys = new SharedRelation("affected files", findFileKeys(context));
@@ -72,7 +79,7 @@ public record RewrittenTable(
             new BroadcastHint(filter.plan()),
             List.of(Expressions.createPredicate("=", fileKey, getLastColumn(filter))));
     Relation keptRows = removeAddress(removeRows(selectColumns(scan, affectedRows), context));
-    Relation removedFiles = fileKeys.createRead(context.registry());
+    Relation removedFiles = addUnreadFiles(fileKeys.createRead(context.registry()), context);
     Expression noKey = Expressions.createNull(DataType.BIGINT);
     List<Expression> nulls =
         Lists.map(newRows.getColumns(), column -> Expressions.createNull(column.type()));
@@ -84,6 +91,16 @@ public record RewrittenTable(
             projectValues(
                 removedFiles, names, Lists.append(nulls, getLastColumn(removedFiles)), context)),
         context);
+  }
+
+  private Relation addUnreadFiles(Relation fileKeys, QueryContext context) {
+    ListingTable listing = table.listRemovedFiles(filePredicate);
+    if (listing == null) {
+      return fileKeys;
+    }
+    Scan scan = createScan(listing, context);
+    return combineRows(
+        List.of(fileKeys, Relation.create(scan, List.of(""), scan.columns())), context);
   }
 
   private Relation findFileKeys(QueryContext context) {
@@ -122,7 +139,7 @@ public record RewrittenTable(
     return relation.getColumns().getLast();
   }
 
-  private Scan createScan(AddressedTable source, QueryContext context) {
+  private Scan createScan(Catalog.Table source, QueryContext context) {
     List<Field> schema = source.getSchema();
     return new Scan(
         name,

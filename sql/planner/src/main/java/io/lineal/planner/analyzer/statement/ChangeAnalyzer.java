@@ -285,26 +285,38 @@ public final class ChangeAnalyzer {
     if (!hasClause(Match.BOTH)) {
       return Expressions.FALSE;
     }
-    Map<ColumnReference, ColumnReference> fields = new HashMap<>();
-    for (ColumnReference column : target.getColumns()) {
-      fields.put(column, new ColumnReference(fields.size(), column.type()));
-    }
-    Set<ColumnReference> columns = fields.keySet();
-    // The subqueries of this second analysis are never added to a plan.
-    Expression condition =
+    return bindToTable(Lists.filter(analyzeConjuncts(node), this::dependsOnTargetRow));
+  }
+
+  /** Returns WHERE over the table's schema, or null unless it depends on the target's row alone. */
+  public @Nullable Expression findRowPredicate() {
+    SqlNode node = statement.condition();
+    List<Expression> conjuncts = node == null ? List.of() : analyzeConjuncts(node);
+    return conjuncts.stream().allMatch(this::dependsOnTargetRow) ? bindToTable(conjuncts) : null;
+  }
+
+  /** The subqueries of this further analysis are never added to a plan. */
+  private List<Expression> analyzeConjuncts(SqlNode condition) {
+    return Expressions.splitConjuncts(
         new ExpressionAnalyzer(
                 context,
                 createScope(Match.BOTH),
                 new PlanBuilder(builder.getPlan(), context),
                 Clause.createPlain("WHERE"))
-            .analyzeFilter(node);
-    Expression predicate =
-        Expressions.combineConjuncts(
-            Lists.filter(
-                Expressions.splitConjuncts(condition),
-                conjunct ->
-                    Expressions.usesOnly(conjunct, columns) && !Expressions.isVolatile(conjunct)));
-    return Expressions.substituteColumns(context.factory().simplifyExpression(predicate), fields);
+            .analyzeFilter(condition));
+  }
+
+  private boolean dependsOnTargetRow(Expression conjunct) {
+    return Expressions.usesOnly(conjunct, target.getColumns()) && !Expressions.isVolatile(conjunct);
+  }
+
+  private Expression bindToTable(List<Expression> conjuncts) {
+    Map<ColumnReference, ColumnReference> fields = new HashMap<>();
+    for (ColumnReference column : target.getColumns()) {
+      fields.put(column, new ColumnReference(fields.size(), column.type()));
+    }
+    return Expressions.substituteColumns(
+        context.factory().simplifyExpression(Expressions.combineConjuncts(conjuncts)), fields);
   }
 
   private ExpressionAnalyzer createAnalyzer(Match match, String clauseName) {

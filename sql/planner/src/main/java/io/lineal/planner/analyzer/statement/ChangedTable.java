@@ -26,6 +26,24 @@ public record ChangedTable(@Nullable RewrittenTable stored, @Nullable SharedRela
       TableTarget target,
       @Nullable Relation source,
       QueryContext context) {
+    Expression deletion =
+        stored == null || source != null || !statement.clauses().getFirst().deletes()
+            ? null
+            : new ChangeAnalyzer(statement, target, stored.readRows(context), null, context)
+                .findRowPredicate();
+    RewrittenTable remaining =
+        stored == null || deletion == null
+            ? stored
+            : stored.removeFiles(
+                new MatchingFiles(stored.table().table(), context.factory()).findUris(deletion));
+    return new ChangedTable(remaining, newRows).changeRows(statement, target, source, context);
+  }
+
+  private ChangedTable changeRows(
+      Statement.ChangeRows statement,
+      TableTarget target,
+      @Nullable Relation source,
+      QueryContext context) {
     SharedRelation addressed = newRows == null ? null : addAddresses(newRows, statement, context);
     List<Relation> parts = new ArrayList<>();
     if (stored != null) {
