@@ -55,19 +55,16 @@ final class JoinPlanner {
    * keys of a small dimension are too few for that, and often skewed.
    */
   boolean prefersPartitionedInputs() {
-    Estimate left = context.estimateSize(join.left());
-    Estimate right = context.estimateSize(join.right());
+    boolean leftIsBuilt = isLeftBuilt();
+    Estimate probe = context.estimateSize(leftIsBuilt ? join.right() : join.left());
     double keyCount =
-        Math.min(
-            left.countGroups(Lists.map(equalities, EquiCondition::left)),
-            right.countGroups(Lists.map(equalities, EquiCondition::right)));
-    return !hasSmallBuild()
-        || (!hasTinyBuild()
-            && Math.max(left.rowCount(), right.rowCount()) <= MAX_ROWS_PER_KEY * keyCount);
+        probe.countGroups(
+            Lists.map(equalities, leftIsBuilt ? EquiCondition::right : EquiCondition::left));
+    return !hasSmallBuild() || (!hasTinyBuild() && probe.rowCount() <= MAX_ROWS_PER_KEY * keyCount);
   }
 
   /** Returns whether the join needs no shuffle of its larger input. */
-  private boolean hasSmallBuild() {
+  boolean hasSmallBuild() {
     boolean leftIsBuilt = isLeftBuilt();
     return hasTinyBuild()
         || (canBroadcast(leftIsBuilt)

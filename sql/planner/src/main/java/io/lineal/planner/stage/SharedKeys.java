@@ -16,6 +16,7 @@ import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,18 @@ import java.util.Map;
  * it.
  */
 final class SharedKeys {
-  private final Map<SharedPlan, List<List<ColumnReference>>> keysByPlan = new HashMap<>();
+  /** {@code priority} is lower for a join that can broadcast instead: the bytes of that input. */
+  private record Request(List<ColumnReference> keys, double priority) {
+    Request(List<ColumnReference> keys) {
+      this(keys, Double.MAX_VALUE);
+    }
+
+    Request withKeys(List<ColumnReference> newKeys) {
+      return new Request(newKeys, priority);
+    }
+  }
+
+  private final Map<SharedPlan, List<Request>> requestsByPlan = new HashMap<>();
 
   /**
    * Returns the input columns that {@code project} passes on as {@code keys}; empty if it computes
@@ -44,50 +56,69 @@ final class SharedKeys {
   }
 
   void collectKeys(LogicalNode plan, StageContext context) {
-    collectKeys(plan, List.of(), context);
+    collectKeys(plan, new Request(List.of()), context);
   }
 
-  private void collectKeys(LogicalNode plan, List<ColumnReference> keys, StageContext context) {
+  private void collectKeys(LogicalNode plan, Request request, StageContext context) {
+    List<ColumnReference> keys = request.keys();
     switch (plan) {
       case SharedRead read -> {
         if (!keys.isEmpty() && read.columns().containsAll(keys)) {
-          keysByPlan
+          requestsByPlan
               .computeIfAbsent(read.source(), _ -> new ArrayList<>())
-              .add(Lists.select(read.sourceColumns(), Lists.map(keys, read.columns()::indexOf)));
+              .add(
+                  request.withKeys(
+                      Lists.select(
+                          read.sourceColumns(), Lists.map(keys, read.columns()::indexOf))));
         }
       }
-      case Project project -> collectKeys(project.input(), translateKeys(keys, project), context);
-      case Filter _, Explode _ -> collectKeys(plan.getInputs().getFirst(), keys, context);
+      case Project project ->
+          collectKeys(project.input(), request.withKeys(translateKeys(keys, project)), context);
+      case Filter _, Explode _ -> collectKeys(plan.getInputs().getFirst(), request, context);
       // With few or skewed groups, a partial aggregation and a second shuffle are cheaper.
       case Aggregate aggregate ->
           collectKeys(
               aggregate.input(),
-              context.proposeKeys(aggregate.keys(), context.estimateSize(aggregate.input())),
+              new Request(
+                  context.proposeKeys(aggregate.keys(), context.estimateSize(aggregate.input()))),
               context);
-      case Window window -> collectKeys(window.input(), window.partitionKeys(), context);
-      case TopN top -> collectKeys(top.input(), top.partitionKeys(), context);
+      case Window window ->
+          collectKeys(window.input(), new Request(window.partitionKeys()), context);
+      case TopN top -> collectKeys(top.input(), new Request(top.partitionKeys()), context);
       case LogicalNode.Exceptions node -> {
         for (int i = 0; i < node.others().size(); i++) {
           collectKeys(
               node.others().get(i),
-              selectColumns(node.criteria().matches().get(i).otherKeys()),
+              new Request(selectColumns(node.criteria().matches().get(i).otherKeys())),
               context);
         }
       }
-      case Join join -> {
-        List<EquiCondition> conditions = EquiCondition.findAll(join);
-        boolean partitions = new JoinPlanner(context, join).prefersPartitionedInputs();
-        collectKeys(
-            join.left(),
-            partitions ? selectColumns(Lists.map(conditions, EquiCondition::left)) : keys,
-            context);
-        collectKeys(
-            join.right(),
-            partitions ? selectColumns(Lists.map(conditions, EquiCondition::right)) : keys,
-            context);
-      }
-      default -> plan.getInputs().forEach(input -> collectKeys(input, List.of(), context));
+      case Join join -> collectJoinKeys(join, request, context);
+      default -> plan.getInputs().forEach(input -> collectKeys(input, context));
     }
+  }
+
+  private void collectJoinKeys(Join join, Request consumerRequest, StageContext context) {
+    JoinPlanner planner = new JoinPlanner(context, join);
+    if (!planner.prefersPartitionedInputs()) {
+      join.getInputs().forEach(input -> collectKeys(input, consumerRequest, context));
+      return;
+    }
+    List<EquiCondition> conditions = EquiCondition.findAll(join);
+    double priority =
+        planner.hasSmallBuild()
+            ? Math.min(
+                context.estimateSize(join.left()).getByteCount(),
+                context.estimateSize(join.right()).getByteCount())
+            : Double.MAX_VALUE;
+    collectKeys(
+        join.left(),
+        new Request(selectColumns(Lists.map(conditions, EquiCondition::left)), priority),
+        context);
+    collectKeys(
+        join.right(),
+        new Request(selectColumns(Lists.map(conditions, EquiCondition::right)), priority),
+        context);
   }
 
   private static List<ColumnReference> selectColumns(List<Expression> expressions) {
@@ -100,7 +131,9 @@ final class SharedKeys {
     Estimate size = context.estimateSize(shared.getPlan());
     List<ColumnReference> allColumns = shared.getPlan().getColumns();
     List<ColumnReference> common = List.of();
-    for (List<ColumnReference> keys : keysByPlan.getOrDefault(shared, List.of())) {
+    List<Request> requests = new ArrayList<>(requestsByPlan.getOrDefault(shared, List.of()));
+    requests.sort(Comparator.comparingDouble(Request::priority).reversed());
+    for (List<ColumnReference> keys : Lists.map(requests, Request::keys)) {
       List<ColumnReference> narrowed =
           common.isEmpty() ? Lists.removeDuplicates(keys) : Lists.filter(common, keys::contains);
       if (!narrowed.isEmpty() && context.hasEnoughValues(narrowed, allColumns, size)) {

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /** Derives and caches the estimate of each plan node from the catalog's statistics. */
@@ -43,6 +44,10 @@ public final class Estimator {
 
   /** Footers count the distinct values of each row group, which has at least about these rows. */
   private static final double MIN_ROW_GROUP_ROW_COUNT = 65_536;
+
+  /** Each returns one of its first argument's values. */
+  private static final Set<String> SELECTING_AGGREGATES =
+      Set.of("min", "max", "first", "last", "any_value", "min_by", "max_by");
 
   private final boolean isUpperBound;
   private final IdentityHashMap<LogicalNode, Estimate> estimates = new IdentityHashMap<>();
@@ -172,7 +177,7 @@ public final class Estimator {
       case LogicalNode.Exceptions exceptions -> estimateExceptions(exceptions);
       case Union union -> estimateUnion(union);
       case Expand expand -> estimateExpand(expand);
-      case Aggregate node -> resizeEstimate(node, input -> input.countGroups(node.keys()));
+      case Aggregate node -> estimateAggregate(node);
       case TopN node ->
           resizeEstimate(
               node,
@@ -186,6 +191,17 @@ public final class Estimator {
       case Window _, Sort _, Repartition _, BroadcastHint _ ->
           resizeEstimate(plan, Estimate::rowCount);
     };
+  }
+
+  private Estimate estimateAggregate(Aggregate aggregate) {
+    Estimate input = estimateSize(aggregate.input());
+    Estimate result = resizeEstimate(aggregate, _ -> input.countGroups(aggregate.keys()));
+    for (Aggregation call : aggregate.aggregations()) {
+      if (SELECTING_AGGREGATES.contains(call.signature().name())) {
+        result = result.withColumn(call.column(), input.getColumn(call.arguments().getFirst()));
+      }
+    }
+    return result;
   }
 
   private Estimate estimateFilter(Filter filter) {
