@@ -451,6 +451,21 @@ class WriterTest(SessionTest):
          .merge())
         self.assert_table((1, "ax"), (3, None), (4, "d"))
 
+    def test_names_nested_values_as_spark(self):
+        frame = self.spark.sql("SELECT map('k', 1) m, array(named_struct('f', 1)) a, named_struct('f', 1, 'm', map('k', 1)) s, 1 i")
+        struct = F.struct(frame.m["k"], frame.a.f, frame.s.f, "s.m.k", "i")
+        self.assertEqual(frame.select(struct).schema[0].dataType.names, ["col1", "col2", "f", "col4", "i"])
+        self.assertEqual(frame.selectExpr("struct(m['k'], a.f)").schema[0].dataType.names, ["k", "f"])
+        casts = [column.cast("string") for column in (frame.i, frame.i.cast("long"), F.col("s.f"), F.col("m.k"))]
+        self.assertEqual(frame.select(frame.s.m["k"], *casts).columns,
+                         ["s.m[k]", "i", "CAST(CAST(i AS BIGINT) AS STRING)", "CAST(s.f AS STRING)", "CAST(m[k] AS STRING)"])
+
+    def test_decimal_parameter_has_the_precision_of_its_digits(self):
+        rate = decimal.Decimal("1.07")
+        self.assertEqual(read_rows(self.spark.sql("SELECT typeof(:a), typeof(:b)", args={"a": rate, "b": F.array(F.lit(rate))})),
+                         [("decimal(3,2)", "array<decimal(3,2)>")])
+        self.assertEqual(read_rows(self.spark.sql("SELECT 1.2345678912::DECIMAL(38, 10) * ?", args=[rate])), [(decimal.Decimal("1.32098764"),)])
+
     def test_observes_a_write(self):
         observation = Observation()
         self.create_rows((1, "a"), (2, None)).observe(observation, F.count("part").alias("n"), F.max("id")).write.saveAsTable("t")

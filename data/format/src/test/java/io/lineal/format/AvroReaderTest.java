@@ -151,6 +151,26 @@ class AvroReaderTest {
         "another index");
   }
 
+  @Test
+  void integersOfDifferentUnitsAreNotMerged() throws IOException {
+    String field = "{'name':'v','type':{'type':'%s','logicalType':'%s'}}";
+    Path millis =
+        writeFile("a.avro", "null", field.formatted("int", "time-millis"), List.of("{'v':1500}"));
+    Path micros =
+        writeFile(
+            "b.avro", "null", field.formatted("long", "time-micros"), List.of("{'v':1500000}"));
+    Path nanos =
+        writeFile("c.avro", "null", field.formatted("long", "timestamp-nanos"), List.of("{'v':1}"));
+    Path plain = writeFile("d.avro", "null", "{'name':'v','type':'long'}", List.of("{'v':7}"));
+
+    assertThat(readRows(planScan(micros, plain))).hasToString("[[1500000], [7]]");
+    assertFailure(() -> planScan(millis, micros), ErrorCode.CORRUPT_INPUT, "time-millis");
+    assertFailure(
+        () -> planScan(Map.of("schema", "v BIGINT"), micros, nanos),
+        ErrorCode.CORRUPT_INPUT,
+        "timestamp-nanos");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 5, 200})
   void blockWithoutRecordsIsSkipped(int taskCount) throws IOException {

@@ -40,7 +40,8 @@ public final class AvroReader implements FileReader {
                 request.file().getUri(),
                 hasDeclaredSchema,
                 file.hasLegacyCalendar(),
-                new UnionMembers(request.scan().options()))
+                new UnionMembers(request.scan().options()),
+                new IntegerUnits(request.scan().options()))
             .createRecordReader(
                 file.getSchema(),
                 rowType.children(),

@@ -17,6 +17,7 @@ import io.lineal.format.schema.TableSample;
 import io.lineal.format.schema.TypeWidening;
 import io.lineal.storage.Store;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
@@ -35,14 +36,17 @@ public final class AvroSampler {
     List<FileSchema> samples =
         ParallelReads.readFiles(store, files, file -> summarizeFile(file, declared));
     UnionMembers unions = new UnionMembers(Map.of());
-    if (declared != null) {
-      // Compiling a reader numbers the members of the declared columns.
-      samples.forEach(
-          sample -> createReader(sample.summary().uri(), sample.record(), declared, unions));
-    }
+    IntegerUnits units = new IntegerUnits(Map.of());
     List<Field> schema = declared != null ? declared : mergeSchemas(samples, unions);
+    // Compiling a reader records the units, and numbers the members of declared columns.
+    samples.forEach(
+        sample ->
+            createReader(
+                sample.summary().uri(), sample.record(), schema, declared != null, unions, units));
+    Map<String, String> sampleOptions = new HashMap<>(unions.createOptions());
+    sampleOptions.putAll(units.createOptions());
     return new TableSample(
-        schema, unions.createOptions(), samples.stream().map(FileSchema::summary).toList());
+        schema, sampleOptions, samples.stream().map(FileSchema::summary).toList());
   }
 
   private static List<Field> mergeSchemas(List<FileSchema> samples, UnionMembers unions) {
@@ -63,8 +67,14 @@ public final class AvroSampler {
   }
 
   private static ValueReader createReader(
-      String uri, Schema record, List<Field> fields, UnionMembers unions) {
-    return new ValueReaders(uri, true, false, unions).createRecordReader(record, fields, null, "");
+      String uri,
+      Schema record,
+      List<Field> fields,
+      boolean isDeclared,
+      UnionMembers unions,
+      IntegerUnits units) {
+    return new ValueReaders(uri, isDeclared, false, unions, units)
+        .createRecordReader(record, fields, null, "");
   }
 
   private static FileSchema summarizeFile(PinnedFile pinned, @Nullable List<Field> declared) {
@@ -74,7 +84,9 @@ public final class AvroSampler {
         declared != null
             ? declared
             : new AvroTypes(pinned.getUri(), unions).convertSchema(file.getSchema(), "").children();
-    ValueReader reader = createReader(pinned.getUri(), file.getSchema(), fields, unions);
+    ValueReader reader =
+        createReader(
+            pinned.getUri(), file.getSchema(), fields, true, unions, new IntegerUnits(Map.of()));
     StructColumnBuilder rows =
         (StructColumnBuilder) ColumnBuilder.create(DataType.createStruct(fields));
     long endOffset = file.getBlockOffset() + SAMPLE_BYTES_PER_FILE;

@@ -45,12 +45,18 @@ final class ValueReaders {
   private final boolean hasDeclaredSchema;
   private final boolean hasLegacyCalendar;
   private final UnionMembers unions;
+  private final IntegerUnits units;
   private final CharsetDecoder validator = StandardCharsets.UTF_8.newDecoder();
   private final CharBuffer characters = CharBuffer.allocate(1 << 10);
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
   ValueReaders(
-      String uri, boolean hasDeclaredSchema, boolean hasLegacyCalendar, UnionMembers unions) {
+      String uri,
+      boolean hasDeclaredSchema,
+      boolean hasLegacyCalendar,
+      UnionMembers unions,
+      IntegerUnits units) {
+    this.units = units;
     this.unions = unions;
     this.uri = uri;
     this.hasDeclaredSchema = hasDeclaredSchema;
@@ -143,6 +149,11 @@ final class ValueReaders {
           path,
           "has the type %s, which does not fit the table's type %s. Declare the option schema, or set sample_files=all"
               .formatted(source, type));
+    }
+    String unitConflict =
+        source.isIntegral() ? units.findConflict(path, AvroTypes.getLogicalName(schema)) : null;
+    if (unitConflict != null) {
+      throw createError(path, unitConflict);
     }
     return createPrimitiveReader(schema, source, type, path);
   }

@@ -299,6 +299,8 @@ final class ExpressionTranslator {
       }
       default ->
           switch (name) {
+            // Unquoted, it is the keyword form, which names its fields by other rules.
+            case "struct" -> "`struct`(" + String.join(", ", arguments) + ")";
             case "when" -> formatCase(arguments);
             case "in" ->
                 "(%s IN (%s))".formatted(arguments.removeFirst(), String.join(", ", arguments));

@@ -36,17 +36,51 @@ record SqlTranslator(RelationTranslator relations) {
   @SuppressWarnings("deprecation") // Clients before 4.0 send literals.
   String bindArguments(SQL sql) {
     Map<String, String> named = new HashMap<>();
-    sql.getArgsMap().forEach((name, value) -> named.put(name, SqlLiterals.translateLiteral(value)));
+    sql.getArgsMap().forEach((name, value) -> named.put(name, translateParameter(value)));
     sql.getNamedArgumentsMap()
         .forEach(
             (name, value) ->
-                named.put(name, relations.getExpressions().translateExpression(value)));
+                named.put(
+                    name,
+                    relations.getExpressions().translateExpression(removeDecimalTypes(value))));
     return SqlFragments.bindArguments(
         sql.getQuery(),
         named,
         Lists.concat(
-            Lists.map(sql.getPosArgsList(), SqlLiterals::translateLiteral),
-            relations.getExpressions().translateAll(sql.getPosArgumentsList())));
+            Lists.map(sql.getPosArgsList(), SqlTranslator::translateParameter),
+            relations
+                .getExpressions()
+                .translateAll(
+                    Lists.map(sql.getPosArgumentsList(), SqlTranslator::removeDecimalTypes))));
+  }
+
+  private static String translateParameter(Expression.Literal value) {
+    return SqlLiterals.translateLiteral(
+        removeDecimalTypes(Expression.newBuilder().setLiteral(value).build()).getLiteral());
+  }
+
+  /**
+   * Spark inserts a parameter as text, so a decimal has the precision of its digits: 1.07 is a
+   * DECIMAL(3,2), although PySpark declares 10 digits.
+   */
+  private static Expression removeDecimalTypes(Expression value) {
+    Expression.Builder result = value.toBuilder();
+    if (value.getLiteral().hasDecimal()) {
+      result.setLiteral(
+          value.getLiteral().toBuilder()
+              .setDecimal(value.getLiteral().getDecimal().toBuilder().clearPrecision()));
+    } else if (value.hasAlias()) {
+      result.setAlias(
+          value.getAlias().toBuilder().setExpr(removeDecimalTypes(value.getAlias().getExpr())));
+    } else if (value.hasUnresolvedFunction()) {
+      Expression.UnresolvedFunction call = value.getUnresolvedFunction();
+      result.setUnresolvedFunction(
+          call.toBuilder()
+              .clearArguments()
+              .addAllArguments(
+                  Lists.map(call.getArgumentsList(), SqlTranslator::removeDecimalTypes)));
+    }
+    return result.build();
   }
 
   private String getQuery(SQL sql) {

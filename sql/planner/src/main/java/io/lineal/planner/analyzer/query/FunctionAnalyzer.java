@@ -24,9 +24,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 
 /** Analyzes one call of a scalar, aggregate or window function. */
@@ -164,7 +162,7 @@ public record FunctionAnalyzer(
           call.arguments().size() == 1
               ? new SeededFunctions(analyzer, call, node).analyzeUuid()
               : analyzeScalar();
-      case "struct" -> analyzeStruct(node, call.arguments(), analyzer);
+      case "struct" -> StructAnalyzer.analyzeStruct(node, call.arguments(), analyzer);
       default ->
           LambdaAnalyzer.hasLambda(call)
               ? new LambdaAnalyzer(analyzer, call, node).analyzeCall()
@@ -220,7 +218,7 @@ public record FunctionAnalyzer(
     return result;
   }
 
-  private static List<ExpressionAnalyzer.NamedValue> expandStars(
+  static List<ExpressionAnalyzer.NamedValue> expandStars(
       List<SqlNode> arguments, ExpressionAnalyzer analyzer) {
     return Lists.flatMap(
         arguments,
@@ -266,7 +264,7 @@ public record FunctionAnalyzer(
         List<String> aliases = Frame.getAliases(argument);
         names.add(
             aliases.isEmpty()
-                ? getFieldName(argument, String.valueOf(names.size()))
+                ? StructAnalyzer.getFieldName(argument, String.valueOf(names.size()))
                 : aliases.getFirst());
       }
     }
@@ -411,53 +409,5 @@ public record FunctionAnalyzer(
           "Aggregate function " + call.name() + " is not allowed in " + analyzer.clause().name());
     }
     return grouping;
-  }
-
-  static Expression analyzeStruct(
-      SqlNode node, List<SqlNode> arguments, ExpressionAnalyzer analyzer) {
-    List<ExpressionAnalyzer.NamedValue> fields = new ArrayList<>();
-    Namespace namespace = analyzer.context().namespace();
-    boolean hasJsonOrder = false;
-    for (int i = 0; i < arguments.size(); i++) {
-      SqlNode argument = arguments.get(i);
-      if (argument instanceof SqlIdentifier star && star.isStar()) {
-        List<ExpressionAnalyzer.NamedValue> expanded = analyzer.expandStar(star, List.of());
-        fields.addAll(expanded);
-        hasJsonOrder |=
-            JsonFieldOrder.followsKeyOrder(
-                namespace, Lists.map(expanded, ExpressionAnalyzer.NamedValue::name));
-      } else if (Syntax.unwrap(argument) instanceof Syntax.SelectItem item) {
-        fields.add(
-            new ExpressionAnalyzer.NamedValue(
-                item.aliases().getFirst(), analyzer.analyzeExpression(item.expression())));
-      } else {
-        String name = getFieldName(argument, i);
-        fields.add(new ExpressionAnalyzer.NamedValue(name, analyzer.analyzeExpression(argument)));
-      }
-    }
-    Expression struct = analyzer.createStruct(node, fields);
-    namespace.getJsonHashCheck().addStarValues(struct, expandStars(arguments, analyzer));
-    if (hasJsonOrder) {
-      namespace.getJsonOrderedStructs().add(struct);
-    }
-    return struct;
-  }
-
-  static String getFieldName(SqlNode argument, int index) {
-    return getFieldName(argument, "col" + (index + 1));
-  }
-
-  private static String getFieldName(SqlNode argument, String defaultName) {
-    return switch (argument) {
-      case SqlIdentifier column -> column.names.getLast();
-      case SqlCall access when access.getKind() == SqlKind.DOT ->
-          getFieldName(access.operand(1), defaultName);
-      case SqlCall access
-          when access.getKind() == SqlKind.ITEM
-              && Syntax.unwrap(access.operand(1)) instanceof Syntax.Constant(Literal key)
-              && key.type().equals(DataType.STRING) ->
-          String.valueOf(key.value());
-      default -> defaultName;
-    };
   }
 }

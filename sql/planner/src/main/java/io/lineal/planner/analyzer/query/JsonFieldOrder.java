@@ -96,7 +96,7 @@ record JsonFieldOrder(Namespace namespace, SqlNode operation) {
     if (!listsColumns(query)) {
       checkNames(
           IntStream.range(0, values.size())
-              .mapToObj(i -> FunctionAnalyzer.getFieldName(values.get(i), i))
+              .mapToObj(i -> StructAnalyzer.getFieldName(values.get(i), i))
               .toList(),
           relation.getNames());
     }

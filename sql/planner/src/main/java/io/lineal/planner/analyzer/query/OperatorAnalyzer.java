@@ -84,7 +84,7 @@ record OperatorAnalyzer(ExpressionAnalyzer analyzer) {
       case EXISTS -> new SubqueryAnalyzer(analyzer).analyzeExists(call.operand(0));
       case ITEM -> analyzeSubscript(call);
       case DOT -> analyzeField(call);
-      case ROW -> FunctionAnalyzer.analyzeStruct(call, call.getOperandList(), analyzer);
+      case ROW -> StructAnalyzer.analyzeStruct(call, call.getOperandList(), analyzer);
       default ->
           throw SqlErrors.createUnsupported(call, "Operator " + call.getOperator().getName());
     };

@@ -5,11 +5,8 @@ import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;
-import io.lineal.core.type.Field;
-import io.lineal.core.type.TypeKind;
 import io.lineal.functions.type.TypeCoercion;
 import io.lineal.planner.logical.Lists;
-import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.LiteralMask;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.parser.SqlText;
@@ -33,17 +30,21 @@ import org.apache.calcite.sql.SqlWindow;
 /** Gives an expression without an alias the name that Spark gives it, such as {@code (a + 1)}. */
 public record SparkNames(Scope scope, QueryContext context) {
   public String getColumnName(SqlNode node) {
-    SqlNode operand = node;
-    while (Syntax.unwrap(operand) instanceof Syntax.Cast cast) {
-      operand = cast.operand();
+    if (node instanceof SqlIdentifier name) {
+      return name.names.getLast();
     }
-    if (Syntax.unwrap(operand) instanceof Syntax.FunctionCall call
-        && FunctionAnalyzer.isCast(call)
-        && call.arguments().getFirst() instanceof SqlIdentifier column) {
-      operand = column;
-    }
-    if (operand instanceof SqlIdentifier column) {
-      return column.names.getLast();
+    SqlNode castOperand =
+        switch (Syntax.unwrap(node)) {
+          case Syntax.Cast cast -> cast.operand();
+          case Syntax.FunctionCall call when FunctionAnalyzer.isCast(call) ->
+              call.arguments().getFirst();
+          case null, default -> null;
+        };
+    // The cast of a whole column keeps its name, unlike that of a field or of another cast.
+    if (castOperand instanceof SqlIdentifier name
+        && (ColumnPath.isFrameColumn(name)
+            || ColumnPath.resolveName(scope, name).names().size() == 1)) {
+      return name.names.getLast();
     }
     String windowName = TimeWindow.findName(node);
     if (windowName != null) {
@@ -131,22 +132,24 @@ public record SparkNames(Scope scope, QueryContext context) {
     }
 
     private String formatName(SqlIdentifier name) {
-      List<String> parts = new ArrayList<>(name.names);
+      List<String> parts = name.names;
       if (name.isStar()) {
         String qualifier = parts.size() == 1 ? null : parts.getFirst();
         return names.scope.expandStar(qualifier, name).stream()
             .map(column -> formatColumn(column.name()))
             .collect(Collectors.joining(", "));
       }
-      if (parameters.contains(parts.getFirst())) {
-        parts.set(0, "namedlambdavariable()");
+      boolean isParameter = parameters.contains(parts.getFirst());
+      ColumnPath path =
+          isParameter ? new ColumnPath(parts, null) : ColumnPath.resolveName(names.scope, name);
+      StringBuilder text =
+          new StringBuilder(
+              isParameter ? "namedlambdavariable()" : formatColumn(path.names().getFirst()));
+      for (int i = 1; i < path.names().size(); i++) {
+        String part = formatColumn(path.names().get(i));
+        text.append(ColumnPath.isMap(path.findType(i)) ? "[" + part + "]" : "." + part);
       }
-      while (parts.size() > 1
-          && (Frame.isStepId(parts.getFirst())
-              || !names.scope.listMatches(parts.getFirst(), parts.get(1)).isEmpty())) {
-        parts.removeFirst();
-      }
-      return String.join(".", Lists.map(parts, this::formatColumn));
+      return text.toString();
     }
 
     private static String formatLiteral(Literal literal) {
@@ -239,19 +242,9 @@ public record SparkNames(Scope scope, QueryContext context) {
         return false;
       }
       SqlNode operand = access.operand(0);
-      if (operand instanceof SqlIdentifier name) {
-        return names.scope.columns().stream()
-            .noneMatch(
-                column ->
-                    hasMap(new Field(column.name(), column.column().type()), name.names.getLast()));
-      }
-      return !(Syntax.unwrap(operand) instanceof Syntax.FunctionCall call
-          && call.name().matches("map(?!_entries).*|str_to_map|transform_(keys|values)"));
-    }
-
-    private static boolean hasMap(Field field, String name) {
-      return (field.type().kind() == TypeKind.MAP && field.name().equalsIgnoreCase(name))
-          || field.type().children().stream().anyMatch(child -> hasMap(child, name));
+      return !ColumnPath.isMap(ColumnPath.findType(names.scope, operand))
+          && !(Syntax.unwrap(operand) instanceof Syntax.FunctionCall call
+              && call.name().matches("map(?!_entries).*|str_to_map|transform_(keys|values)"));
     }
 
     private String formatCall(Syntax.FunctionCall call) {
