@@ -5,8 +5,8 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
 import io.lineal.storage.file.VolumeGuard;
-import io.lineal.table.catalog.rest.CatalogImage;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.CatalogImage;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.location.TableLocations;
 import java.util.Collection;
 import java.util.HashSet;
@@ -59,7 +59,7 @@ public final class Backup {
   public static Summary createBackup(Store store, Map<String, String> locations, String backupUri) {
     Map<String, String> roots = new LinkedHashMap<>(locations);
     String catalogUrl =
-        TableDefinition.isCatalogUrl(roots.getOrDefault(WAREHOUSE, ""))
+        CatalogRegistry.isCatalogUrl(roots.getOrDefault(WAREHOUSE, ""))
             ? roots.remove(WAREHOUSE)
             : null;
     roots.forEach(
@@ -184,8 +184,7 @@ public final class Backup {
   private CatalogImage.@Nullable Loaded loadCatalog() {
     return catalogUrl == null
         ? null
-        : CatalogImage.loadCatalog(
-            catalogUrl, TableDefinition.parseDefinition(catalogUrl).openCatalog());
+        : CatalogImage.loadCatalog(catalogUrl, CatalogRegistry.openCatalog(store, catalogUrl));
   }
 
   private void copyTrees(Listing listing, Collection<String> treeUris) {

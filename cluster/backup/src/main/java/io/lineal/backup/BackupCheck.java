@@ -5,8 +5,8 @@ import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.directory.DroppedTables;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.location.TableLocations;
 import io.lineal.transaction.Marker;
@@ -119,7 +119,7 @@ final class BackupCheck {
   }
 
   private void checkTable(String name, TableMetadata table) {
-    if (DroppedTables.isDropped(table)) {
+    if (DefinitionChanges.isDropped(table)) {
       return;
     }
     new TableFiles(copies).visitFiles(name, table, uri -> checkFile(name, uri));
@@ -170,7 +170,7 @@ final class BackupCheck {
         table.previousFiles().isEmpty()
             || !MarkerProperties.listMarkers(
                     Objects.requireNonNull(
-                        new DirectoryCatalog(
+                        CatalogRegistry.openTable(
                                 copies, Uris.normalizeUri(table.previousFiles().getLast().file()))
                             .loadMetadata()))
                 .contains(marker);

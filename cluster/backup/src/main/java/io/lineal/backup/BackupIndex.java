@@ -3,7 +3,7 @@ package io.lineal.backup;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.rest.CatalogImage;
+import io.lineal.table.catalog.CatalogImage;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

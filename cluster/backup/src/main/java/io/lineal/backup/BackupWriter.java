@@ -8,7 +8,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.storage.JsonEnvelope;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.rest.CatalogImage;
+import io.lineal.table.catalog.CatalogImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -9,6 +9,7 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.storage.Store;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.location.TableLocations;
 import java.util.List;
@@ -34,7 +35,7 @@ final class CatalogJobs {
       JobSubmission submission = job.getSubmission();
       String warehouse = findChangedWarehouse(submission.attachment());
       if (warehouse != null
-          && TableDefinition.isCatalogUrl(warehouse)
+          && CatalogRegistry.isCatalogUrl(warehouse)
           && submission.listTransactionUris().isEmpty()) {
         restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE);
       }

@@ -12,11 +12,10 @@ import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.VolumeGuard;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.rest.CatalogImage;
-import io.lineal.table.catalog.rest.RestCatalogClient;
+import io.lineal.table.catalog.CatalogClient;
+import io.lineal.table.catalog.CatalogImage;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.export.ExportDirectory;
-import io.lineal.table.location.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -253,9 +252,8 @@ public final class Restore {
         .collect(Collectors.toSet());
   }
 
-  private static RestCatalogClient openCatalog(Map<String, String> roots) {
-    return TableDefinition.parseDefinition(Objects.requireNonNull(roots.get(Backup.WAREHOUSE)))
-        .openCatalog();
+  private CatalogClient openCatalog(Map<String, String> roots) {
+    return CatalogRegistry.openCatalog(store, Objects.requireNonNull(roots.get(Backup.WAREHOUSE)));
   }
 
   /** An included directory inside one of {@code roots} is a part of that. */
@@ -333,7 +331,7 @@ public final class Restore {
             files -> {
               var _ = ObjectCopier.mapConcurrently(files, file -> copyFile(file, file.uri()));
             });
-    lastVersions.keySet().forEach(uri -> new DirectoryCatalog(store, uri).updateVersionHint());
+    lastVersions.keySet().forEach(uri -> CatalogRegistry.openTable(store, uri).updateVersionHint());
   }
 
   private static Step selectStep(String uri, Map<String, Long> lastVersions) {

@@ -3,8 +3,8 @@ package io.lineal.backup;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.directory.DroppedTables;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;
 import java.util.function.Consumer;
@@ -17,7 +17,7 @@ record TableFiles(Store copies) {
   /** {@code uri} is a table's directory or one of its metadata files. */
   @Nullable TableMetadata loadTable(String uri) {
     try {
-      return new DirectoryCatalog(copies, uri).loadMetadata();
+      return CatalogRegistry.openTable(copies, uri).loadMetadata();
     } catch (LinealException e) {
       reportUnreadableTable(uri, e);
       return null;
@@ -26,7 +26,7 @@ record TableFiles(Store copies) {
 
   /** Passes the URI of each file to {@code visitor}, before it reads that file. */
   void visitFiles(String name, TableMetadata table, Consumer<String> visitor) {
-    if (DroppedTables.isDropped(table)) {
+    if (DefinitionChanges.isDropped(table)) {
       return;
     }
     try {

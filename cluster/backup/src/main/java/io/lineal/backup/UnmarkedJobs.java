@@ -7,7 +7,7 @@ import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageState;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.transaction.ConcurrentJobs;
 import io.lineal.transaction.JobIdentity;
@@ -91,7 +91,7 @@ final class UnmarkedJobs {
     if (stage.findCommit() != null || new TransactionDirectory(store, transactionUri).isDecided()) {
       return false;
     }
-    TableMetadata table = MetadataCatalog.openForTarget(store, target).loadMetadata();
+    TableMetadata table = CatalogRegistry.openTable(store, target).loadMetadata();
     return table != null
         && table.snapshots().stream()
             .filter(snapshot -> snapshot.timestampMillis() >= job.submitTimeMillis())

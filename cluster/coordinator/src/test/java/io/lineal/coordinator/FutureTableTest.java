@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.maintenance.TableMaintenance;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +87,6 @@ class FutureTableTest {
   }
 
   private TableMetadata loadTable() {
-    return new DirectoryCatalog(store, fixture.cluster.getUri("warehouse/a")).loadMetadata();
+    return new DirectoryTable(store, fixture.cluster.getUri("warehouse/a")).loadMetadata();
   }
 }

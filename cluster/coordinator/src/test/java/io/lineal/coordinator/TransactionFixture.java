@@ -11,7 +11,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.maintenance.JobCleaner;
 import io.lineal.table.maintenance.TableTransactions;
 import io.lineal.table.write.StagingOperations;
@@ -130,7 +130,7 @@ final class TransactionFixture implements AutoCloseable {
   /** Appends each row of a table directory again, as another engine would, despite its markers. */
   void commitForeignSnapshot(String table) {
     Store store = cluster.createStore().asStore();
-    DirectoryCatalog catalog = new DirectoryCatalog(store, warehouse + "/" + table);
+    DirectoryTable catalog = new DirectoryTable(store, warehouse + "/" + table);
     TableMetadata base = catalog.loadMetadata();
     Table staged = StagingOperations.createTable(store, base, catalog.getMetadataDirectory(), 42);
     AppendFiles append = staged.newFastAppend();

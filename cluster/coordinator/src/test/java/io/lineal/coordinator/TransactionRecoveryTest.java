@@ -10,7 +10,7 @@ import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.maintenance.TableTransactions;
 import java.nio.file.Path;
@@ -196,7 +196,7 @@ class TransactionRecoveryTest {
     }
 
     TableMetadata table =
-        new DirectoryCatalog(
+        new DirectoryTable(
                 fixture.cluster.createStore().asStore(), fixture.cluster.getUri("warehouse/a"))
             .loadMetadata();
     assertThat(table.metadataFileLocation()).endsWith("/v4.metadata.json");

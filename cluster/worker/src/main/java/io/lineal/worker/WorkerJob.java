@@ -12,7 +12,7 @@ import io.lineal.functions.Functions;
 import io.lineal.shuffle.api.JobExchange;
 import io.lineal.storage.PinnedObjects;
 import io.lineal.storage.file.Deletions;
-import io.lineal.table.catalog.rest.VendedCredentials;
+import io.lineal.table.catalog.TableCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ final class WorkerJob {
   WorkerJob(CoordinatorMessage.StartJob message, WorkerResources resources, JobExchange exchange) {
     this.resources = resources;
     plan = message.plan();
-    VendedCredentials.registerPlan(plan);
+    TableCredentials.registerPlan(plan);
     JobLayout.listJobDataRoots(message.rootUri()).forEach(resources.store()::restrictToOwner);
     mountCheck = () -> resources.volumeGuard().checkWorkerDirectory(message.rootUri());
     tableReaders =

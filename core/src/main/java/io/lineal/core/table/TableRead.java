@@ -40,16 +40,12 @@ public record TableRead(
     return target.change() != null
         && target.change().renamesTable()
         && catalogUrl != null
-        && getIdentifier(catalogUrl).equalsIgnoreCase(getIdentifier(target.getAddress()));
+        && TableUris.getIdentifier(catalogUrl)
+            .equalsIgnoreCase(TableUris.getIdentifier(target.getAddress()));
   }
 
   /** Returns whether the reader's own commit to {@code target} fails after any change. */
   public boolean isValidatedBy(TableTarget target) {
     return location.equals(target.location()) && target.mode() != TableTarget.WriteMode.ALTER;
-  }
-
-  /** Two jobs can know one catalog by different hosts. */
-  private static String getIdentifier(String url) {
-    return url.substring(url.indexOf("/namespaces/") + 1);
   }
 }

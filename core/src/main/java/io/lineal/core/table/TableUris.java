@@ -11,7 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param warehouse in which the name of a new table was resolved; otherwise null
  */
 public record TableUris(
-    String location,
-    String dataLocation,
-    @Nullable String catalogUrl,
-    @Nullable String warehouse) {}
+    String location, String dataLocation, @Nullable String catalogUrl, @Nullable String warehouse) {
+
+  /**
+   * Returns the part of {@code catalogUrl} that is the same under every host name of its catalog.
+   * Each kind of catalog service addresses a table as {@code
+   * CATALOG/namespaces/NAMESPACE/tables/NAME}.
+   */
+  public static String getIdentifier(String catalogUrl) {
+    return catalogUrl.substring(catalogUrl.indexOf("/namespaces/") + 1);
+  }
+}

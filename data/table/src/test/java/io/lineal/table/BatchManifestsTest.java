@@ -13,7 +13,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.core.type.DataType;
 import io.lineal.storage.MemoryStore;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.iceberg.ManifestPrefetcher;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.write.BatchManifests;
@@ -168,6 +168,6 @@ class BatchManifestsTest {
   }
 
   private TableMetadata loadTable() {
-    return new DirectoryCatalog(warehouse.store, "s3://bucket/t").loadMetadata();
+    return new DirectoryTable(warehouse.store, "s3://bucket/t").loadMetadata();
   }
 }

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.file.DataFile;
+import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
 import io.lineal.table.catalog.directory.DirectoryCatalogClient;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.catalog.directory.DroppedTables;
 import io.lineal.testsupport.KnownIssue;
 import io.lineal.transaction.CommitBlockedException;
@@ -128,7 +129,7 @@ class DroppedDirectoryTest {
     TableMetadata table =
         TableMetadata.newTableMetadata(
             new Schema(), PartitionSpec.unpartitioned(), location, Map.of());
-    assertThat(new DirectoryCatalog(warehouse.store, location).tryCommit(null, table, _ -> true))
+    assertThat(new DirectoryTable(warehouse.store, location).tryCommit(null, table, _ -> true))
         .isTrue();
     byte[] content = Files.readAllBytes(getPath("v1.metadata.json"));
     dropTable();
@@ -187,7 +188,8 @@ class DroppedDirectoryTest {
   void slowRemovalKeepsTheFilesOfACreationThatWasPlannedBeforeTheTable() throws Exception {
     TableTarget target = warehouse.planWrite(CREATE);
     warehouse.commitRow(CREATE, "a", 1);
-    warehouse.changeMetadata(table -> table.setProperties(Map.of(DroppedTables.PROPERTY, "true")));
+    warehouse.changeMetadata(
+        table -> table.setProperties(Map.of(DefinitionChange.DROPPED_PROPERTY, "true")));
 
     Callable<?> faster = startRemovalAndPause();
     DataFile file = warehouse.stageFile(target, "b", 2);
@@ -242,7 +244,7 @@ class DroppedDirectoryTest {
               }
             });
 
-    new DirectoryCatalog(slow.store, location).updateVersionHint();
+    new DirectoryTable(slow.store, location).updateVersionHint();
 
     assertThat(isDropped).isTrue();
     assertThat(getPath("version-hint.text")).doesNotExist();
@@ -315,7 +317,8 @@ class DroppedDirectoryTest {
 
   /** Drops a table with one version, and returns the second version, which marks it as dropped. */
   private byte[] dropTable() {
-    warehouse.changeMetadata(table -> table.setProperties(Map.of(DroppedTables.PROPERTY, "true")));
+    warehouse.changeMetadata(
+        table -> table.setProperties(Map.of(DefinitionChange.DROPPED_PROPERTY, "true")));
     try {
       byte[] content = Files.readAllBytes(getPath("v2.metadata.json"));
       DroppedTables.deleteDirectory(warehouse.store, location);

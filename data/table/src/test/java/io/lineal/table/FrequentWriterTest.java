@@ -16,7 +16,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.storage.MemoryStore;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.planning.WarehouseCatalog;
 import io.lineal.transaction.TransactionRecord;
@@ -183,6 +183,6 @@ class FrequentWriterTest {
   }
 
   private TableMetadata loadTable() {
-    return new DirectoryCatalog(warehouse.store, "s3://bucket/t").loadMetadata();
+    return new DirectoryTable(warehouse.store, "s3://bucket/t").loadMetadata();
   }
 }

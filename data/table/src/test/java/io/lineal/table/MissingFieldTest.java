@@ -12,7 +12,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.iceberg.DataFiles;
@@ -81,7 +81,7 @@ class MissingFieldTest {
   @Test
   void nestedFieldWhoseValueIsOnlyInThePartitionIsRefused() {
     setColumns(createPoints(X), optional(4, "s", Types.StructType.of(optional(5, "c", INT))));
-    Schema schema = new DirectoryCatalog(warehouse.store, "s3://bucket/t").loadMetadata().schema();
+    Schema schema = new DirectoryTable(warehouse.store, "s3://bucket/t").loadMetadata().schema();
     warehouse.changeMetadata(
         builder ->
             builder.setDefaultPartitionSpec(

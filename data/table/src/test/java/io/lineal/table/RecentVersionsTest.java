@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.catalog.directory.RecentVersions;
 import java.util.List;
 import java.util.UUID;
@@ -69,7 +69,7 @@ class RecentVersionsTest {
   }
 
   private TableMetadata loadTable(Store source) {
-    return new DirectoryCatalog(source, location).loadMetadata();
+    return new DirectoryTable(source, location).loadMetadata();
   }
 
   private String formatUri(long version) {

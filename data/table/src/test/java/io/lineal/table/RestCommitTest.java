@@ -20,9 +20,9 @@ import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.rest.RestCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.catalog.rest.RestClient;
+import io.lineal.table.catalog.rest.RestTable;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.table.maintenance.JobCleaner;
@@ -305,7 +305,7 @@ class RestCommitTest extends TransactionContract {
   }
 
   private void setCurrentSnapshot(String tableUrl, long snapshotId) {
-    RestCatalog catalog = new RestCatalog(tableUrl);
+    RestTable catalog = new RestTable(tableUrl);
     TableMetadata table = catalog.loadMetadata();
     TableMetadata updated =
         TableMetadata.buildFrom(table).setBranchSnapshot(snapshotId, "main").build();
@@ -523,7 +523,7 @@ class RestCommitTest extends TransactionContract {
 
   /** Unlike a persistent catalog, the test's server keeps its metadata files in memory. */
   private void writeMetadataFile(TableTarget target) {
-    TableMetadata table = MetadataCatalog.openForTarget(warehouse.store, target).loadMetadata();
+    TableMetadata table = CatalogRegistry.openTable(warehouse.store, target).loadMetadata();
     TableMetadataParser.write(
         table, new StoreFileIO(warehouse.store).newOutputFile(table.metadataFileLocation()));
   }
@@ -687,7 +687,7 @@ class RestCommitTest extends TransactionContract {
   void registeredTableIsNotItsOriginal() throws Exception {
     warehouse.commitRow(CREATE, "a", 1);
     TableMetadata original =
-        MetadataCatalog.openForTarget(warehouse.store, warehouse.planWrite(APPEND)).loadMetadata();
+        CatalogRegistry.openTable(warehouse.store, warehouse.planWrite(APPEND)).loadMetadata();
     postRequest(
         "namespaces/analytics/register",
         "{\"name\": \"backup\", \"metadata-location\": \"%s\"}"

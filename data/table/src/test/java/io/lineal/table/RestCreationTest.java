@@ -15,8 +15,8 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.rest.CreationRecords;
-import io.lineal.table.catalog.rest.RestCatalog;
 import io.lineal.table.catalog.rest.RestClient;
+import io.lineal.table.catalog.rest.RestTable;
 import io.lineal.testsupport.KnownIssue;
 import io.lineal.transaction.CreationAttempts;
 import io.lineal.transaction.StepResult;
@@ -356,7 +356,7 @@ class RestCreationTest {
   }
 
   private void dropUnlessReserved() {
-    TableMetadata table = new RestCatalog(getTableUrl()).loadMetadata();
+    TableMetadata table = new RestTable(getTableUrl()).loadMetadata();
     if (!ignoresReservation
         && catchThrowable(() -> CreationRecords.checkNameIsUnreserved(warehouse.store, table))
             instanceof LinealException) {
@@ -369,14 +369,14 @@ class RestCreationTest {
 
   private void checkEnd(TransactionRecord record) {
     if (reservedVersion != null) {
-      TableMetadata table = new RestCatalog(getTableUrl()).loadMetadata();
+      TableMetadata table = new RestTable(getTableUrl()).loadMetadata();
       assertThat(table.metadataFileLocation()).isEqualTo(reservedVersion);
       reservedVersion = null;
       warehouse.store.deleteObjects(
           List.of(Uris.normalizeUri(table.location()) + "/metadata/_lineal-unanswered-creation"));
       assertThat(RestClient.deleteResource(getTableUrl()).isSuccess()).isTrue();
     }
-    assertThat(new RestCatalog(getTableUrl()).loadMetadata()).isNull();
+    assertThat(new RestTable(getTableUrl()).loadMetadata()).isNull();
     cleanJob(record);
     assertThat(listTables()).doesNotContain("_lineal_new_");
   }

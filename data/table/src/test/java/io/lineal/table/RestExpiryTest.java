@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.rest.RestClient;
 import io.lineal.table.scan.TableResolver;
 import io.lineal.table.write.StagingOperations;
@@ -67,7 +67,7 @@ class RestExpiryTest {
           new TestWarehouse(Stores.create(), server.getUrl() + "?namespace=analytics");
       long firstId = warehouse.commitRow(CREATE, "a", 1).snapshotId();
       warehouse.commitRow(OVERWRITE, "b", 2);
-      MetadataCatalog catalog =
+      CatalogTable catalog =
           new TableResolver(warehouse.store, Map.of(), warehouse.location).getCatalog("t");
       byte[] tagging =
           """
@@ -90,7 +90,7 @@ class RestExpiryTest {
   }
 
   private static void createBranch(TestWarehouse warehouse, long parentId) {
-    MetadataCatalog catalog =
+    CatalogTable catalog =
         new TableResolver(warehouse.store, Map.of(), warehouse.location).getCatalog("t");
     TableMetadata base = catalog.loadMetadata();
     TableMetadata branched =

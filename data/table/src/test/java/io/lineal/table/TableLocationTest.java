@@ -13,7 +13,7 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.MemoryStore;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.planning.WarehouseCatalog;
 import java.time.Instant;
@@ -120,7 +120,7 @@ class TableLocationTest {
     TableCommit commit = warehouse.commitRow(APPEND, "a", 1);
     warehouse.cleanJob("a", List.of(warehouse.planWrite(APPEND)), List.of(commit));
 
-    TableMetadata table = new DirectoryCatalog(warehouse.store, "s3://bucket/t").loadMetadata();
+    TableMetadata table = new DirectoryTable(warehouse.store, "s3://bucket/t").loadMetadata();
     Manifests manifests = new Manifests(warehouse.store, table);
     List<ManifestFile> manifestFiles = manifests.listManifests(table.currentSnapshot());
     assertThat(table.currentSnapshot().manifestListLocation()).startsWith("s3a://bucket/t/");

@@ -20,11 +20,11 @@ import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.ExpiryIntents;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.expiry.DeletedFiles;
+import io.lineal.table.expiry.ExpiredFiles;
 import io.lineal.table.iceberg.Manifests;
-import io.lineal.table.maintenance.DeletedFiles;
-import io.lineal.table.maintenance.ExpiredFiles;
 import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.maintenance.Verification;
@@ -267,7 +267,7 @@ class TableMaintenanceTest {
     LongStream.range(1, 6).forEach(id -> warehouse.commitRow(APPEND, "a" + id, id));
     warehouse.commitRow(OVERWRITE, "b", 10);
     LongStream.range(11, 15).forEach(id -> warehouse.commitRow(APPEND, "b" + id, id));
-    MetadataCatalog catalog =
+    CatalogTable catalog =
         new TableResolver(warehouse.store, Map.of(), warehouse.location).getCatalog("t");
     TableMetadata base = catalog.loadMetadata();
     List<Snapshot> expired = base.snapshots().subList(0, 10);

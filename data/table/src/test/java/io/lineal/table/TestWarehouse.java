@@ -24,7 +24,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.maintenance.JobCleaner;
 import io.lineal.table.maintenance.TableMaintenance;
@@ -253,7 +253,7 @@ public class TestWarehouse {
 
   /** Commits a snapshot to the table directory as another engine would, without a record. */
   void commitForeignSnapshot(Function<Table, SnapshotUpdate<?>> createUpdate) {
-    DirectoryCatalog catalog = openDirectoryCatalog();
+    DirectoryTable catalog = openDirectoryCatalog();
     Table table =
         StagingOperations.createTable(
             store,
@@ -265,14 +265,14 @@ public class TestWarehouse {
   }
 
   void changeMetadata(UnaryOperator<TableMetadata.Builder> change) {
-    DirectoryCatalog catalog = openDirectoryCatalog();
+    DirectoryTable catalog = openDirectoryCatalog();
     TableMetadata base = catalog.loadMetadata();
     TableMetadata updated = change.apply(TableMetadata.buildFrom(base)).build();
     assertThat(catalog.tryCommit(base, updated)).isTrue();
   }
 
-  private DirectoryCatalog openDirectoryCatalog() {
-    return new DirectoryCatalog(store, Uris.normalizeUri(location) + "/t");
+  private DirectoryTable openDirectoryCatalog() {
+    return new DirectoryTable(store, Uris.normalizeUri(location) + "/t");
   }
 
   public List<Long> readIds() {

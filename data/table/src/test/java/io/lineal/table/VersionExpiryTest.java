@@ -4,7 +4,7 @@ import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.storage.MemoryStore;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.catalog.directory.VersionExpiry;
 import io.lineal.table.maintenance.JobCleaner;
 import java.time.Instant;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class VersionExpiryTest {
   private final TestWarehouse warehouse = new TestWarehouse(new MemoryStore(), "s3://bucket");
-  private final DirectoryCatalog catalog = new DirectoryCatalog(warehouse.store, "s3://bucket/t");
+  private final DirectoryTable catalog = new DirectoryTable(warehouse.store, "s3://bucket/t");
 
   @Test
   void emptiedVersionsStillFenceAPausedWriter() {

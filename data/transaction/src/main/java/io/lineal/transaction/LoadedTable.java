@@ -11,6 +11,9 @@ public interface LoadedTable {
 
   @Nullable String findUuid();
 
+  /** Returns whether the catalog can give the table another name, and its name to another table. */
+  boolean isRenamable();
+
   List<Marker> listMarkers();
 
   default @Nullable Marker findMarker(String transactionId) {

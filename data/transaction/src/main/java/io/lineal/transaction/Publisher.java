@@ -71,7 +71,7 @@ final class Publisher {
   private boolean sendTogether(Collection<StagedUpdate> updates) {
     // A revocation takes the first table, and relies on it that no later one is created before.
     if (earlyOutcome != null
-        || record.updates().stream().anyMatch(update -> update.target().catalogUrl() == null)
+        || record.updates().stream().anyMatch(update -> !catalog.canSendTogether(update.target()))
         || updates.stream().anyMatch(update -> update.getCommit().createsTable())) {
       return false;
     }

@@ -186,9 +186,9 @@ final class Revoker {
             || progress.table().findMarker(record.getId()) != null);
   }
 
-  /** A REST catalog may have created and renamed a table, whose files then keep their paths. */
+  /** The catalog may have created and renamed a table, whose files then keep their paths. */
   private boolean isUndecided(TableTarget target, TableProgress.Unpublished progress) {
     return !isConclusive(target, progress)
-        || (target.catalogUrl() != null && record.isNewTable(target));
+        || (progress.table().isRenamable() && record.isNewTable(target));
   }
 }

@@ -15,6 +15,11 @@ public interface TableCatalog {
   }
 
   /**
+   * Returns whether the catalog of {@code target} may have an endpoint for {@link #sendTogether}.
+   */
+  boolean canSendTogether(TableTarget target);
+
+  /**
    * Sends {@code updates} in one request, if their catalog has an endpoint for that. Not every such
    * endpoint is atomic, so the caller loads the tables to learn the result.
    *

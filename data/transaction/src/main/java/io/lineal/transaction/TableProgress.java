@@ -62,7 +62,7 @@ sealed interface TableProgress {
       TableTarget target,
       LoadedTable table) {
     if (!record.hasSeveralTables()
-        || target.catalogUrl() == null
+        || !table.isRenamable()
         || (target.base() != null && Objects.equals(target.base().uuid(), table.findUuid()))) {
       return false;
     }

@@ -24,7 +24,7 @@ public final class TransactionErrors {
         "Other writers kept committing first to table " + target.name());
   }
 
-  static LinealException createConflictError(TableTarget target, String cause) {
+  public static LinealException createConflictError(TableTarget target, String cause) {
     return new LinealException(
         ErrorCode.COMMIT_CONFLICT, "Cannot commit to table %s: %s".formatted(target.name(), cause));
   }

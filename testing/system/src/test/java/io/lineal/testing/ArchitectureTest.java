@@ -2,16 +2,20 @@ package io.lineal.testing;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.lineal.table.catalog.CatalogProvider;
 import java.io.ObjectInputStream;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -57,6 +61,70 @@ class ArchitectureTest {
           .resideInAnyPackage(higherPackages)
           .check(CLASSES);
     }
+  }
+
+  @Test
+  void tablePackageDependenciesPointDown() {
+    List<String> packages =
+        Stream.of(
+                "location",
+                "files",
+                "iceberg",
+                "catalog",
+                "catalog.*",
+                "scan",
+                "write",
+                "conflict",
+                "expiry",
+                "export",
+                "commit",
+                "maintenance",
+                "planning")
+            .map(name -> "io.lineal.table." + name)
+            .toList();
+    classes()
+        .that()
+        .resideInAPackage("io.lineal.table.*..")
+        .should()
+        .resideInAnyPackage(packages.toArray(String[]::new))
+        .check(CLASSES);
+    for (int index = 0; index < packages.size() - 1; index++) {
+      noClasses()
+          .that()
+          .resideInAPackage(packages.get(index))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(packages.subList(index + 1, packages.size()).toArray(String[]::new))
+          .check(CLASSES);
+    }
+  }
+
+  /** All other code reaches a catalog through the interfaces in {@code table.catalog}. */
+  @Test
+  void onlyItsOwnPackageNamesAKindOfCatalog() {
+    List<String> packages =
+        CLASSES.stream()
+            .filter(type -> type.isAssignableTo(CatalogProvider.class) && !type.isInterface())
+            .map(type -> type.getPackageName())
+            .toList();
+    assertThat(packages)
+        .contains("io.lineal.table.catalog.directory", "io.lineal.table.catalog.rest");
+    for (String name : packages) {
+      noClasses()
+          .that()
+          .resideOutsideOfPackage(name)
+          .should()
+          .dependOnClassesThat()
+          .resideInAPackage(name)
+          .check(CLASSES);
+    }
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.lineal.table.catalog.rest")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("org.apache.iceberg.rest..")
+        .check(CLASSES);
   }
 
   @Test

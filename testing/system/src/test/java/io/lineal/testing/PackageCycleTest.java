@@ -28,17 +28,7 @@ class PackageCycleTest {
           "core -> core.table",
           "core.plan -> core.table",
           "format.deletes -> format",
-          "planner.stage -> planner",
-          "table.catalog -> table.catalog.directory",
-          "table.catalog -> table.catalog.rest",
-          "table.catalog.rest -> table.commit",
-          "table.export -> table.maintenance",
-          "table.iceberg -> table.catalog.directory",
-          "table.iceberg -> table.write",
-          "table.location -> table.catalog.rest",
-          "table.write -> table.commit",
-          "table.write -> table.conflict",
-          "table.write -> table.export");
+          "planner.stage -> planner");
 
   /** The value of an edge names one pair of classes that causes it. */
   private static final MutableValueGraph<String, String> PACKAGES =

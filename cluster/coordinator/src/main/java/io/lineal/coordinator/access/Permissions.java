@@ -20,6 +20,8 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.planner.session.CacheState;
 import io.lineal.planner.stage.PythonUsage;
 import io.lineal.storage.Uris;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.TableDefinitions;
 import io.lineal.table.location.Globs;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.location.TableLocations;
@@ -56,7 +58,7 @@ public record Permissions(Caller caller, @Nullable String defaultWarehouse) {
     }
     String warehouse = request.warehouse();
     if (warehouse != null && !isAdmin()) {
-      String normalized = TableDefinition.normalizeWarehouse(warehouse);
+      String normalized = TableDefinitions.normalizeWarehouse(warehouse);
       if (streamLocations().noneMatch(normalized::equals)) {
         checkLocation(normalized);
       }
@@ -85,7 +87,7 @@ public record Permissions(Caller caller, @Nullable String defaultWarehouse) {
       return;
     }
     TableDefinition parsed = TableDefinition.parseDefinition(definition);
-    if (TableDefinition.isCatalogUrl(parsed.path())) {
+    if (CatalogRegistry.isCatalogUrl(parsed.path())) {
       throw createDenial("name a table by the URL of a catalog");
     }
     // A glob only selects among the entries below its literal prefix.
@@ -190,7 +192,7 @@ public record Permissions(Caller caller, @Nullable String defaultWarehouse) {
     String warehouse = update.warehouse();
     Consumer<List<String>> nameCheck =
         levels -> {
-          if (warehouse != null && !TableDefinition.isCatalogUrl(warehouse)) {
+          if (warehouse != null && !CatalogRegistry.isCatalogUrl(warehouse)) {
             checkRealLocation(Uris.resolveUri(warehouse, String.join("/", levels)), directories);
           }
         };
@@ -264,7 +266,7 @@ public record Permissions(Caller caller, @Nullable String defaultWarehouse) {
     if (Globs.unescapeText(directory).contains("/../")
         || directory.contains("/../")
         || streamLocations()
-            .filter(location -> !TableDefinition.isCatalogUrl(location))
+            .filter(location -> !CatalogRegistry.isCatalogUrl(location))
             .noneMatch(location -> directory.startsWith(encoder.apply(location) + "/"))) {
       throw createDenial("use %s, which is outside the warehouse and its paths".formatted(uri));
     }

@@ -2,7 +2,7 @@ package io.lineal.coordinator.access;
 
 import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Uris;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.location.TableLocations;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +32,7 @@ final class PermittedDirectories {
   PermittedDirectories(Stream<String> locations) {
     realUris =
         locations
-            .filter(location -> !TableDefinition.isCatalogUrl(location))
+            .filter(location -> !CatalogRegistry.isCatalogUrl(location))
             .map(location -> Uris.resolveUri(TableLocations.resolveLinks(location), ""))
             .toList();
   }

@@ -10,6 +10,7 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.JobSettings;
 import io.lineal.rpc.Secret;
+import io.lineal.table.catalog.TableDefinitions;
 import io.lineal.table.location.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,7 +65,7 @@ public final class TokenFile {
     var _ = Settings.parse(entry.settings());
     entry.paths().forEach(TableDefinition::checkAbsoluteLocation);
     List<String> locations =
-        entry.paths().stream().map(TableDefinition::normalizeWarehouse).toList();
+        entry.paths().stream().map(TableDefinitions::normalizeWarehouse).toList();
     return new ClientTokens.Token(
         new Secret(entry.token()), new Caller(name, entry.role(), locations, entry.settings()));
   }

@@ -23,7 +23,7 @@ import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.file.VolumeGuard;
-import io.lineal.table.catalog.rest.VendedCredentials;
+import io.lineal.table.catalog.TableCredentials;
 import io.lineal.table.export.ExportDirectory;
 import io.lineal.table.export.ExportPublisher;
 import io.lineal.table.export.NestedExports;
@@ -92,7 +92,7 @@ public final class CleanupTasks {
             () -> {
               try {
                 originalState.checkInactive(job.attachment(), job.rootUri());
-                job.listTargets().forEach(VendedCredentials::registerTarget);
+                job.listTargets().forEach(TableCredentials::registerTarget);
                 if (store.findObject(uri) != null) {
                   store.deleteObjects(List.of(uri));
                 }

@@ -26,12 +26,12 @@ import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
-import io.lineal.table.catalog.Warehouse;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.commit.CatalogUpdater;
 import io.lineal.table.commit.IcebergCatalog;
+import io.lineal.table.expiry.DeletedFiles;
 import io.lineal.table.export.ExportPublisher;
 import io.lineal.table.maintenance.DecidedExports;
-import io.lineal.table.maintenance.DeletedFiles;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.LoadedTable;
@@ -86,7 +86,7 @@ record CatalogTasks(
         if (!isFirstAttempt && !update.changes().isEmpty() && lastTransaction == null) {
           checkNotRestored(jobId, update);
         }
-        CatalogClient client = Warehouse.open(jobStore, update.warehouse()).getClient();
+        CatalogClient client = CatalogRegistry.openCatalog(jobStore, update.warehouse());
         CatalogUpdater updater =
             new CatalogUpdater(
                 client,

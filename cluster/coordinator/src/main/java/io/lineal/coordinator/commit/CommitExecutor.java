@@ -12,7 +12,7 @@ import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.rest.FreedNames;
+import io.lineal.table.catalog.CatalogClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -66,7 +66,8 @@ public final class CommitExecutor {
     this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
     // The placeholders expire by the wall clock, which may lag.
     this.placeholderSweeper =
-        new PlaceholderSweeper(term, context.store(), FreedNames.RETENTION.plusSeconds(5));
+        new PlaceholderSweeper(
+            term, context.store(), CatalogClient.PLACEHOLDER_RETENTION.plusSeconds(5));
   }
 
   public void checkVolumes(Command.CheckVolumes check) {

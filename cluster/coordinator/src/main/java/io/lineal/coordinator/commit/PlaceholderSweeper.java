@@ -5,7 +5,7 @@ import io.lineal.coordinator.term.LeaderTerm;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.CatalogUpdate;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.Warehouse;
+import io.lineal.table.catalog.CatalogRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -44,8 +44,7 @@ final class PlaceholderSweeper {
           TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
           Threads.runLoggingFailure(
               () ->
-                  Warehouse.open(store, warehouseUri)
-                      .getClient()
+                  CatalogRegistry.openCatalog(store, warehouseUri)
                       .deleteExpiredPlaceholders(changes));
         });
   }

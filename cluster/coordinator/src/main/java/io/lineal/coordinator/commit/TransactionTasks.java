@@ -23,7 +23,7 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Store;
 import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
-import io.lineal.table.catalog.Warehouse;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.commit.ChangePreconditions;
 import io.lineal.table.commit.LegacyIntents;
 import io.lineal.table.iceberg.ManifestPrefetcher;
@@ -247,7 +247,7 @@ public final class TransactionTasks {
     if (update == null || update.warehouse() == null) {
       return;
     }
-    CatalogClient client = Warehouse.open(getJobStore(job), update.warehouse()).getClient();
+    CatalogClient client = CatalogRegistry.openCatalog(getJobStore(job), update.warehouse());
     Runnable check =
         () -> ChangePreconditions.checkChanges(client, update.changes(), command.earlierCommits());
     if (command.index() == job.listTransactionUris().size() - 1) {

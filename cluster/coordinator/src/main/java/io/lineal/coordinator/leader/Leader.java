@@ -33,7 +33,7 @@ import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.ReservedRecord;
-import io.lineal.table.catalog.rest.VendedCredentials;
+import io.lineal.table.catalog.TableCredentials;
 import io.lineal.table.iceberg.ManifestPrefetcher;
 import io.lineal.transaction.ConcurrentJobs;
 import io.lineal.transaction.JobIdentity;
@@ -392,7 +392,7 @@ public final class Leader implements AutoCloseable {
   }
 
   private void executeCommand(Command command) {
-    listTargets(command).forEach(VendedCredentials::registerTarget);
+    listTargets(command).forEach(TableCredentials::registerTarget);
     switch (command) {
       case Command.SendMessage send -> connections.sendMessage(send);
       case Command.CloseConnection close -> connections.closeConnection(close.connectionId());

@@ -17,7 +17,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.Cancellation;
 import io.lineal.storage.Uris;
 import io.lineal.storage.log.FencedLog;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.PendingCreations;
 import io.lineal.table.planning.LoadedVersions;
 import io.lineal.table.planning.PinnedVersions;
@@ -123,7 +123,7 @@ final class EarlierTransactions {
       markers.addAll(0, versions.markers());
       markers.addAll(listMarkersOfLostState(versions));
       if (failure != null && failure.getCode() == ErrorCode.TABLE_NOT_FOUND) {
-        for (MetadataCatalog table : versions.missingTables()) {
+        for (CatalogTable table : versions.missingTables()) {
           markers.addAll(PendingCreations.listMarkers(context.store(), table));
         }
       }

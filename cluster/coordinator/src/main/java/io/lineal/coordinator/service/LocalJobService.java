@@ -28,7 +28,7 @@ import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.VolumeGuard;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.TableDefinitions;
 import io.lineal.table.planning.SharedInputs;
 import java.time.Duration;
 import java.time.Instant;
@@ -190,7 +190,7 @@ public final class LocalJobService implements SessionJobService {
             && refusal.getCode() != ErrorCode.STORE_UNAVAILABLE)) {
       return refusal;
     }
-    String warehouseUri = TableDefinition.normalizeWarehouse(warehouse);
+    String warehouseUri = TableDefinitions.normalizeWarehouse(warehouse);
     LinealException missingMount = volumeGuard.findMissingMount(warehouseUri);
     Leader leader = leadership.findLeader();
     if (missingMount != null && leader != null) {

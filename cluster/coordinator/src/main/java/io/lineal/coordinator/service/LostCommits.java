@@ -17,10 +17,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.Warehouse;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.directory.DroppedTables;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.export.ExportDirectory;
 import io.lineal.table.iceberg.MarkerProperties;
@@ -100,7 +97,7 @@ final class LostCommits {
     if (views == null) {
       return Optional.empty();
     }
-    CatalogClient client = Warehouse.open(store, views.warehouse()).getClient();
+    CatalogClient client = CatalogRegistry.openCatalog(store, views.warehouse());
     return views.changes().stream()
         .filter(change -> change.isLost(client, job.status().jobId()))
         .map(change -> "view " + String.join(".", change.identifier()))
@@ -117,7 +114,7 @@ final class LostCommits {
 
   /** An expiry leaves a gap before a later snapshot. A restored history reaches past the submit. */
   private boolean lacksUnexpiredSnapshot(JobStatus.Output output, long submitTimeMillis) {
-    TableMetadata table = new DirectoryCatalog(store, output.location()).loadMetadata();
+    TableMetadata table = CatalogRegistry.openTable(store, output.location()).loadMetadata();
     return table == null
         || (table.snapshot(output.snapshotId()) == null
             && table.snapshots().stream()
@@ -188,7 +185,7 @@ final class LostCommits {
 
   private boolean hasSnapshot(JobStatus.Output output) {
     try {
-      TableMetadata table = new DirectoryCatalog(store, output.location()).loadMetadata();
+      TableMetadata table = CatalogRegistry.openTable(store, output.location()).loadMetadata();
       return table != null && table.snapshot(output.snapshotId()) != null;
     } catch (LinealException e) {
       if (e.getCode() != ErrorCode.TABLE_UNSUPPORTED) {
@@ -202,7 +199,7 @@ final class LostCommits {
   /** A user may delete the staging table of a published export. */
   private boolean isUnstagedExport(String name, String location) {
     return location.equals(new ExportDirectory(store, name).getStagingUri())
-        && new DirectoryCatalog(store, location).loadMetadata() == null
+        && CatalogRegistry.openTable(store, location).loadMetadata() == null
         && store.findObject(Uris.resolveUri(name, ExportDirectory.SUCCESS_NAME)) != null;
   }
 
@@ -217,7 +214,7 @@ final class LostCommits {
     LoadedTable table = new IcebergCatalog(store).loadTable(target);
     if (!table.exists()) {
       return target.catalogUrl() == null
-          && !DroppedTables.hasRecordedDrop(store, target.location())
+          && !CatalogRegistry.openTable(store, target).hasRecordedDrop()
           && !isUnstagedExport(target.name(), target.location());
     }
     return Objects.equals(table.findUuid(), commit.tableUuid())
@@ -228,7 +225,7 @@ final class LostCommits {
 
   /** A transaction with several tables commits a marker to each, which gives it a new time. */
   private boolean precedesTransaction(TableTarget target, TransactionRecord record) {
-    TableMetadata table = MetadataCatalog.openForTarget(store, target).loadMetadata();
+    TableMetadata table = CatalogRegistry.openTable(store, target).loadMetadata();
     return record.hasSeveralTables()
         && table != null
         && !record.getId().equals(MarkerProperties.findLastTransactionId(table))

@@ -2,8 +2,11 @@ package io.lineal.table.catalog;
 
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.PropertyChange;
+import io.lineal.table.location.TableDefinition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -14,22 +17,55 @@ import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The namespaces, table names and views of a warehouse directory or a REST catalog. Names are
- * exact; {@link CatalogNames} finds them in any letter case. Every call blocks. A change that the
- * catalog's state forbids throws COMMIT_CONFLICT, and after STORE_UNAVAILABLE or a
- * CommitBlockedException its outcome is unknown. After OUTCOME_UNKNOWN it must not be repeated.
+ * A catalog: the namespaces, tables and views of one {@code --warehouse}. {@link CatalogRegistry}
+ * opens it. An instance serves one planning or one commit, and may remember the names that it has
+ * resolved.
+ *
+ * <p>A {@code Namespace} or {@code TableIdentifier} is an exact name; a string from a script
+ * matches in any letter case. Every call blocks. A change that the catalog's state forbids throws
+ * COMMIT_CONFLICT. After STORE_UNAVAILABLE or a CommitBlockedException its outcome is unknown, and
+ * after OUTCOME_UNKNOWN it must not be repeated.
  */
 public interface CatalogClient {
-  enum Capability {
-    /** A table's name is independent of its location. */
-    RENAME_TABLES,
-    /** Creating a table also creates its namespace. */
-    IMPLICIT_NAMESPACES,
-    /** The catalog refuses a table with the name of a view. */
-    UNIQUE_NAMES
+  /**
+   * How long a catalog keeps a placeholder, which is a hidden table or view that makes the late
+   * copy of a request fail. A gateway keeps a request that it has answered far less long.
+   */
+  Duration PLACEHOLDER_RETENTION = Duration.ofMinutes(10);
+
+  /** Returns the normalized value of {@code --warehouse}. */
+  String getUri();
+
+  boolean hasCapability(CatalogCapability capability);
+
+  /** Returns the namespace of an unqualified name. */
+  List<String> getDefaultNamespace();
+
+  /** Returns the spelling that a namespace has, or would get. */
+  List<String> resolveNamespace(List<String> levels);
+
+  /** Returns the definition that {@code name} has, whether or not the table exists. */
+  TableDefinition defineTable(String name);
+
+  boolean hasTable(String name);
+
+  /**
+   * Returns the address of a table or namespace that has the name of the new table at {@code
+   * address} in another letter case, or of a table with the name of one of its namespaces.
+   *
+   * @param includesPending whether a table counts whose first commit is being published
+   */
+  @Nullable String findClashingTable(String name, String address, boolean includesPending);
+
+  /** Returns the address of {@code name} if this process has loaded it. Sends no request. */
+  default Optional<String> findRecentTable(String name) {
+    return Optional.empty();
   }
 
-  boolean hasCapability(Capability capability);
+  /** Returns the address of exactly {@code name}, if a shared listing has it. Thread-safe. */
+  default Optional<String> findListedTable(String name) {
+    return Optional.empty();
+  }
 
   /** Returns the properties of a namespace, or null if it does not exist. */
   @Nullable Map<String, String> loadNamespace(Namespace namespace);
@@ -58,21 +94,30 @@ public interface CatalogClient {
     return listTables(namespace);
   }
 
-  MetadataCatalog openTable(TableIdentifier identifier);
+  CatalogTable openTable(TableIdentifier identifier);
 
   /**
-   * Removes the table at {@code address} if it is {@linkplain DroppedTables marked as dropped}.
+   * Removes the table at {@code address} if it is {@linkplain DefinitionChanges#isDropped marked as
+   * dropped}.
    *
    * @param uuid of the table that the job has dropped, if known. No later table is purged
    */
   void removeTable(String address, @Nullable String uuid, boolean purges, ChangeContext context);
 
   /** Returns false unless {@code source} is a table that {@code isExpected} accepts. */
-  boolean renameTable(
+  default boolean renameTable(
       TableIdentifier source,
       Predicate<TableMetadata> isExpected,
       TableIdentifier destination,
-      ChangeContext context);
+      ChangeContext context) {
+    throw createException(CatalogCapability.RENAME_TABLES);
+  }
+
+  /** Adds a table whose metadata file exists, for the restore of a backup. */
+  void registerTable(TableIdentifier identifier, String metadataLocation);
+
+  /** Lets the restored jobs {@code jobIds} repeat their drops and renames in {@code namespace}. */
+  default void releaseTransitNames(Namespace namespace, List<String> jobIds) {}
 
   /**
    * Runs {@code action}, which applies {@code change}. No new table gets a name that is swapped.
@@ -93,19 +138,32 @@ public interface CatalogClient {
     return reader.get();
   }
 
-  List<String> listViews(Namespace namespace);
+  default List<String> listViews(Namespace namespace) {
+    return List.of();
+  }
 
-  @Nullable ViewMetadata loadView(TableIdentifier identifier);
+  default @Nullable ViewMetadata loadView(TableIdentifier identifier) {
+    return null;
+  }
+
+  /** Returns the view that an interrupted attempt at the change has left under a temporary name. */
+  default @Nullable ViewMetadata loadTransitView(Namespace namespace, ChangeContext context) {
+    return null;
+  }
 
   /** Returns {@link io.lineal.core.table.ViewRead#announcementRoot}. It sends no request. */
-  @Nullable String findAnnouncementRoot(ViewMetadata view);
+  default @Nullable String findAnnouncementRoot(ViewMetadata view) {
+    return null;
+  }
 
   /** Replaces {@code base}, or creates the view if that is null. */
-  void commitView(
+  default void commitView(
       TableIdentifier identifier,
       @Nullable ViewMetadata base,
       ViewMetadata updated,
-      ChangeContext context);
+      ChangeContext context) {
+    throw createException(CatalogCapability.VIEWS);
+  }
 
   /**
    * Returns whether a table has or is taking the name of {@code view}, in any letter case. Always
@@ -127,5 +185,14 @@ public interface CatalogClient {
   default void revokeViewRequests(CatalogChange.SetView change, ChangeContext context) {}
 
   /** Removes the view if its current version is {@code base}. */
-  void dropView(TableIdentifier identifier, CatalogChange.ViewVersion base, ChangeContext context);
+  default void dropView(
+      TableIdentifier identifier, CatalogChange.ViewVersion base, ChangeContext context) {
+    throw createException(CatalogCapability.VIEWS);
+  }
+
+  /** Planning refuses a statement whose capability is missing, so this reports a bug. */
+  private RuntimeException createException(CatalogCapability capability) {
+    return new UnsupportedOperationException(
+        "The catalog %s lacks %s".formatted(getUri(), capability));
+  }
 }

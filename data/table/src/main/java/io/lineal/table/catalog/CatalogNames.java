@@ -98,6 +98,18 @@ public record CatalogNames(CatalogClient client) {
     return createNamespace(Stream.concat(Stream.of(parent.levels()), Stream.of(level)).toList());
   }
 
+  /** {@code identifier} is NAMESPACE.TABLE. Unless {@code isExact}, any letter case matches. */
+  public CatalogTable openTable(String identifier, boolean isExact) {
+    List<String> parts = splitName(identifier);
+    if (parts.size() < 2 || parts.contains("")) {
+      throw new LinealException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Table %s needs a definition like https://HOST/PATH?table=NAMESPACE.TABLE"
+              .formatted(identifier));
+    }
+    return client.openTable(isExact ? createIdentifier(parts) : findTable(parts));
+  }
+
   private static TableIdentifier searchNamespaces(
       TableIdentifier exact, List<Namespace> namespaces, Function<Namespace, List<String>> lister) {
     List<TableIdentifier> matches =

@@ -6,8 +6,6 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.rest.RestCatalog;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.TransactionDirectory;
@@ -81,27 +79,18 @@ public final class PendingCreations {
     return markers;
   }
 
-  /** Finds none in a REST catalog that hides the location, or gives each attempt another one. */
-  public static List<Marker> listMarkers(Store store, MetadataCatalog missingTable) {
-    if (missingTable instanceof DirectoryCatalog) {
+  /** Finds none in a catalog that hides the location, or gives each attempt another one. */
+  public static List<Marker> listMarkers(Store store, CatalogTable missingTable) {
+    if (missingTable.findCatalogUrl() == null) {
       return listMarkers(store, missingTable.getAddress());
     }
     try {
-      return listLocations((RestCatalog) missingTable).stream()
+      return missingTable.listCreationLocations().stream()
           .flatMap(location -> listMarkers(store, location).stream())
           .toList();
     } catch (LinealException _) {
       // For example, the store's credentials permit no listing there.
       return List.of();
-    }
-  }
-
-  private static List<String> listLocations(RestCatalog missingTable) {
-    try {
-      return List.of(missingTable.resolveWriteLocation(null));
-    } catch (LinealException _) {
-      // A token that may only read cannot stage a creation.
-      return missingTable.listDefaultLocations();
     }
   }
 

@@ -7,13 +7,12 @@ import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableCommit;
 import io.lineal.storage.Store;
 import io.lineal.table.catalog.CatalogClient;
+import io.lineal.table.catalog.CatalogErrors;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.ChangeContext;
 import io.lineal.table.catalog.IcebergViews;
 import io.lineal.table.catalog.ViewChange;
-import io.lineal.table.catalog.rest.TransitName;
 import io.lineal.table.iceberg.TableChanges;
-import io.lineal.transaction.CommitBlockedException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +86,7 @@ public final class CatalogUpdater {
       } catch (LinealException e) {
         List<String> applied =
             changes.subList(0, i).stream().map(CatalogChange::describeChange).toList();
-        throw replaceMessage(
+        throw CatalogErrors.replaceMessage(
             e,
             "%s failed: %s.%s"
                 .formatted(
@@ -98,18 +97,6 @@ public final class CatalogUpdater {
                         : CatalogChange.APPLIED_NOTICE + String.join(", ", applied) + "."));
       }
     }
-  }
-
-  /** Returns whether {@code failure} decides nothing, so that the change must be repeated. */
-  public static boolean isRepeatable(LinealException failure) {
-    return failure.getCode() == ErrorCode.STORE_UNAVAILABLE
-        || failure instanceof CommitBlockedException;
-  }
-
-  public static LinealException replaceMessage(LinealException failure, String message) {
-    return failure instanceof CommitBlockedException
-        ? new CommitBlockedException(failure.getCode(), message)
-        : new LinealException(failure.getCode(), message, failure);
   }
 
   private void applyChange(
@@ -216,7 +203,7 @@ public final class CatalogUpdater {
     try {
       commitView(identifier, change, isFirstAttempt, context);
     } catch (LinealException e) {
-      if (isRepeatable(e)) {
+      if (CatalogErrors.isRepeatable(e)) {
         throw e;
       }
       leadershipCheck.run();
@@ -284,9 +271,11 @@ public final class CatalogUpdater {
     CatalogChange.ViewVersion base = drop.base();
     if (base == null) {
       // An interrupted attempt may have left the view under its transit name.
-      TableIdentifier transit =
-          TableIdentifier.of(identifier.namespace(), TransitName.formatName(context));
-      dropOwnView(identifier, current != null ? current : client.loadView(transit), context);
+
+      dropOwnView(
+          identifier,
+          current != null ? current : client.loadTransitView(identifier.namespace(), context),
+          context);
       return;
     }
     checkNoConflict(ChangePreconditions.findDropConflict(drop, current, isFirstAttempt));

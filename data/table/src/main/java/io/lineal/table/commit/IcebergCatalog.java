@@ -8,9 +8,9 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.rest.RenamedTables;
-import io.lineal.table.catalog.rest.RestCatalog;
+import io.lineal.table.catalog.CatalogCapability;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.conflict.WriteSkewCheck;
 import io.lineal.table.conflict.WriterGraph;
 import io.lineal.table.export.ExportDirectory;
@@ -32,7 +32,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
-/** Gives transactions access to Iceberg tables, in directories and in REST catalogs. */
+/** Gives transactions access to Iceberg tables, in any kind of catalog. */
 public final class IcebergCatalog implements TableCatalog {
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(3);
 
@@ -50,11 +50,11 @@ public final class IcebergCatalog implements TableCatalog {
 
   @Override
   public LoadedTable loadTable(TableTarget target) {
-    MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
+    CatalogTable catalog = CatalogRegistry.openTable(store, target);
     try {
       return new IcebergVersion(store, target, catalog, catalog.loadMetadata());
     } catch (LinealException e) {
-      throw catalog instanceof RestCatalog ? CommitBlockedException.translateReadFailure(e) : e;
+      throw catalog.findCatalogUrl() != null ? CommitBlockedException.translateReadFailure(e) : e;
     }
   }
 
@@ -62,11 +62,11 @@ public final class IcebergCatalog implements TableCatalog {
   public LoadedTable loadRenamedTable(TableTarget target) {
     LoadedTable table = loadTable(target);
     String uuid = target.base() == null ? null : target.base().uuid();
-    if (uuid == null || uuid.equals(table.findUuid()) || target.catalogUrl() == null) {
+    if (uuid == null || uuid.equals(table.findUuid())) {
       return table;
     }
     try {
-      RestCatalog renamed = RenamedTables.findTable(new RestCatalog(target.catalogUrl()), uuid);
+      CatalogTable renamed = CatalogRegistry.openTable(store, target).findRenamedTable(uuid);
       return renamed == null
           ? table
           : new IcebergVersion(store, target, renamed, renamed.loadMetadata());
@@ -165,15 +165,21 @@ public final class IcebergCatalog implements TableCatalog {
   }
 
   @Override
+  public boolean canSendTogether(TableTarget target) {
+    return CatalogRegistry.openTable(store, target)
+        .hasCapability(CatalogCapability.MULTI_TABLE_COMMIT);
+  }
+
+  @Override
   public boolean sendTogether(List<StagedUpdate> updates) {
-    List<RestCatalog.Change> changes = new ArrayList<>();
+    List<CatalogTable.Change> changes = new ArrayList<>();
     for (StagedUpdate update : updates) {
-      RestCatalog.Change change = ((StagedVersion) update).findRestChange();
+      CatalogTable.Change change = ((StagedVersion) update).findChange();
       if (change == null) {
         return false;
       }
       changes.add(change);
     }
-    return RestCatalog.sendTogether(changes);
+    return changes.getFirst().table().sendTogether(changes);
   }
 }

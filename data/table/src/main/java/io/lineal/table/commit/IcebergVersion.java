@@ -10,18 +10,15 @@ import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.catalog.CatalogCapability;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.ExpiryIntents;
-import io.lineal.table.catalog.MetadataCatalog;
 import io.lineal.table.catalog.PendingCreations;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.directory.DroppedTables;
-import io.lineal.table.catalog.rest.CreationRecords;
-import io.lineal.table.catalog.rest.NameReservations;
-import io.lineal.table.catalog.rest.RenamedTables;
-import io.lineal.table.catalog.rest.RestCatalog;
-import io.lineal.table.catalog.rest.RestCreation;
+import io.lineal.table.catalog.TableCreation;
 import io.lineal.table.conflict.ConflictChecker;
 import io.lineal.table.conflict.InputWriters;
+import io.lineal.table.export.ExportPaths;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.TableChanges;
@@ -29,13 +26,14 @@ import io.lineal.table.scan.TableResolver;
 import io.lineal.table.write.CommitRequest;
 import io.lineal.table.write.ConsistencyRecord;
 import io.lineal.table.write.SnapshotWriter;
+import io.lineal.table.write.StagingState;
 import io.lineal.table.write.StagingStore;
 import io.lineal.transaction.CommitBlockedException;
-import io.lineal.transaction.CreationAttempts;
 import io.lineal.transaction.LoadedTable;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.StagedUpdate;
 import io.lineal.transaction.TransactionDirectory;
+import io.lineal.transaction.TransactionErrors;
 import io.lineal.transaction.TransactionRecord;
 import java.util.HashMap;
 import java.util.List;
@@ -53,11 +51,11 @@ final class IcebergVersion implements LoadedTable {
   private final Store store;
   private final StagingStore stagingStore;
   private final TableTarget target;
-  private final MetadataCatalog catalog;
+  private final CatalogTable catalog;
   private final @Nullable TableMetadata base;
 
   IcebergVersion(
-      Store store, TableTarget target, MetadataCatalog catalog, @Nullable TableMetadata base) {
+      Store store, TableTarget target, CatalogTable catalog, @Nullable TableMetadata base) {
     this.store = store;
     this.stagingStore = new StagingStore(store);
     this.target = target;
@@ -76,6 +74,11 @@ final class IcebergVersion implements LoadedTable {
   }
 
   @Override
+  public boolean isRenamable() {
+    return catalog.hasCapability(CatalogCapability.RENAME_TABLES);
+  }
+
+  @Override
   public List<Marker> listMarkers() {
     return base == null ? List.of() : MarkerProperties.listMarkers(base);
   }
@@ -90,8 +93,8 @@ final class IcebergVersion implements LoadedTable {
         marker != null && marker.commit() != null
             ? marker.commit()
             : findSnapshot(base, transactionId);
-    if (commit != null && catalog instanceof DirectoryCatalog directory) {
-      directory.confirmVersion(base);
+    if (commit != null) {
+      catalog.confirmVersion(base);
     }
     return commit;
   }
@@ -120,22 +123,22 @@ final class IcebergVersion implements LoadedTable {
     if (uuid == null || uuid.equals(findUuid())) {
       return false;
     }
-    if (catalog instanceof RestCatalog formerName) {
+    if (catalog.findCatalogUrl() != null) {
       // A restore of the catalog also removes a table, but only one that the backup precedes.
       return !commit.createsTable()
           || (target.change() != null && target.change().dropsTable())
-          || RenamedTables.findTable(formerName, uuid) != null;
+          || catalog.findRenamedTable(uuid) != null;
     }
     // A drop deletes the commit's record, so one that has left it is that of an earlier table.
-    return DroppedTables.hasRecordedDrop(store, target.location())
+    return catalog.hasRecordedDrop()
         && (!commit.addsSnapshot() || store.findObject(commit.recordUri()) == null);
   }
 
   @Override
   public boolean hasLostCommit(TableCommit commit) {
     if (base == null) {
-      // A moved directory takes the record along. A REST catalog may have renamed the table.
-      if (catalog instanceof RestCatalog
+      // A moved directory takes the record along. A catalog service may have renamed the table.
+      if (catalog.findCatalogUrl() != null
           || !commit.addsSnapshot()
           || store.findObject(commit.recordUri()) == null) {
         throw CommitBlockedException.createForMissingTable(catalog.getAddress());
@@ -195,12 +198,14 @@ final class IcebergVersion implements LoadedTable {
   @Override
   public StagedUpdate stageUpdate(
       TransactionRecord record, TableUpdate update, List<Marker> otherMarkers, boolean isForced) {
+    CommitRequest request = createRequest(record, update, isForced);
     return stageVersion(
         record,
         update,
         otherMarkers,
         stagingStore,
-        new StagingState(stagingStore, createRequest(record, update, isForced)));
+        new StagingState(
+            stagingStore, request, () -> ExportPaths.checkPaths(stagingStore, request)));
   }
 
   @Override
@@ -239,22 +244,23 @@ final class IcebergVersion implements LoadedTable {
     checkExists(record);
     // Some catalogs refuse a table at the location of an earlier attempt.
     revokeCreations(record);
-    RestCreation creation =
-        base == null && catalog instanceof RestCatalog rest
-            ? new RestCreation(
-                rest,
-                openAttempts(rest, record),
-                () -> new TransactionDirectory(store, record.getUri()).findOutcome() != null)
+    TableCreation.Attempt creation =
+        base == null
+            ? openCreation(record)
+                .startAttempt(
+                    () -> new TransactionDirectory(store, record.getUri()).findOutcome() != null)
             : null;
     SnapshotWriter writer = new SnapshotWriter(state, creation);
     SnapshotWriter.Change change =
         readSnapshots(
-            () ->
-                switch (update) {
-                  case TableUpdate.DataChange _ ->
-                      writer.writeSnapshot(catalog, base, createSummary(record));
-                  case TableUpdate.MetadataChange _ -> writer.changeDefinition(catalog, base);
-                });
+            () -> {
+              ConflictChecker.checkConflicts(files, base, state.request);
+              return switch (update) {
+                case TableUpdate.DataChange _ ->
+                    writer.writeSnapshot(catalog, base, createSummary(record));
+                case TableUpdate.MetadataChange _ -> writer.changeDefinition(catalog, base);
+              };
+            });
     if (base == null) {
       announceCreation(record);
     } else if (target.change() != null
@@ -279,16 +285,16 @@ final class IcebergVersion implements LoadedTable {
 
   @Override
   public void revokeCreations(TransactionRecord record) {
-    if (catalog instanceof RestCatalog rest && record.isNewTable(target)) {
-      openAttempts(rest, record).revokeAttempts();
+    if (record.isNewTable(target)) {
+      openCreation(record).revokeAttempts();
     }
   }
 
   @Override
   public void preventCreation(TransactionRecord record) {
     revokeCreations(record);
-    if (base == null && catalog instanceof DirectoryCatalog directory) {
-      DroppedTables.preventCreation(store, directory);
+    if (base == null) {
+      openCreation(record).preventCreation();
     }
   }
 
@@ -300,10 +306,6 @@ final class IcebergVersion implements LoadedTable {
   @Override
   public void deleteCreationMarker(TransactionRecord record) {
     PendingCreations.deleteMarker(store, record, target);
-  }
-
-  private CreationAttempts openAttempts(RestCatalog rest, TransactionRecord record) {
-    return new CreationRecords(store, rest, target, record.job().jobId(), base).openAttempts();
   }
 
   @Override
@@ -322,19 +324,17 @@ final class IcebergVersion implements LoadedTable {
    */
   private void announceCreation(TransactionRecord record) {
     PendingCreations.writeMarker(store, record, target);
-    if (catalog instanceof RestCatalog rest) {
-      NameReservations.checkUnreserved(rest);
-    }
-    if (catalog instanceof DirectoryCatalog && target.warehouse() != null) {
+    openCreation(record).checkUnreserved();
+    if (!catalog.hasCapability(CatalogCapability.UNIQUE_NAMES) && target.warehouse() != null) {
       String view = new TableResolver(store, Map.of(), target.warehouse()).findView(target.name());
       // A job drops its views after its commits.
       if (view != null
           && !record.job().catalogChanges().contains(CatalogChange.DropView.describeDrop(view))) {
-        throw ConflictChecker.createConflictException(
+        throw TransactionErrors.createConflictError(
             target, "another job has created the view " + view);
       }
       String other =
-          new TableResolver(store, Map.of(), target.warehouse())
+          CatalogRegistry.openCatalog(store, target.warehouse())
               .findClashingTable(target.name(), catalog.getAddress(), true);
       if (other != null) {
         throw new CommitBlockedException(
@@ -343,6 +343,10 @@ final class IcebergVersion implements LoadedTable {
                 .formatted(target.name(), other));
       }
     }
+  }
+
+  private TableCreation openCreation(TransactionRecord record) {
+    return catalog.openCreation(store, target, record.job().jobId(), base);
   }
 
   private Map<String, String> createSummary(TransactionRecord record) {

@@ -5,8 +5,8 @@ import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.write.ConsistencyRecord;
 import io.lineal.transaction.CommitBlockedException;
 import java.util.List;
@@ -29,16 +29,14 @@ public final class LegacyIntents {
     if (commit.adopted()) {
       return true;
     }
-    MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
+    CatalogTable catalog = CatalogRegistry.openTable(store, target);
     TableMetadata table = catalog.loadMetadata();
     if (isBase(table, commit) && hasFiles(store, commit)) {
       catalog.sendIntent(intent);
       table = catalog.loadMetadata();
     }
     if (table != null && table.snapshot(commit.snapshotId()) != null) {
-      if (catalog instanceof DirectoryCatalog directory) {
-        directory.confirmVersion(table);
-      }
+      catalog.confirmVersion(table);
       return true;
     }
     if (table != null

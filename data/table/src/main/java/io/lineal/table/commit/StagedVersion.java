@@ -3,13 +3,11 @@ package io.lineal.table.commit;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
 import io.lineal.storage.BackgroundRequest;
-import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.rest.RestCatalog;
-import io.lineal.table.catalog.rest.RestCreation;
+import io.lineal.table.catalog.CatalogTable;
+import io.lineal.table.catalog.TableCreation;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.write.ConsistencyRecord;
+import io.lineal.table.write.StagingState;
 import io.lineal.table.write.StagingStore;
 import io.lineal.transaction.CommitRejectedException;
 import io.lineal.transaction.Marker;
@@ -24,24 +22,24 @@ import org.jspecify.annotations.Nullable;
  * The version {@code updated}, which has the PUBLISHED {@code marker}, and follows {@code base}.
  */
 final class StagedVersion implements StagedUpdate {
-  private final MetadataCatalog catalog;
+  private final CatalogTable catalog;
   private final @Nullable TableMetadata base;
   private final TableMetadata updated;
   private final Marker marker;
   private final StagingStore files;
   private final StagingState state;
-  private final @Nullable RestCreation creation;
-  private DirectoryCatalog.@Nullable CommitReads earlyReads;
+  private final TableCreation.@Nullable Attempt creation;
+  private CatalogTable.@Nullable StartedCommit startedCommit;
   private @Nullable BackgroundRequest<Boolean> hintUpdate;
 
   StagedVersion(
-      MetadataCatalog catalog,
+      CatalogTable catalog,
       @Nullable TableMetadata base,
       TableMetadata updated,
       Marker marker,
       StagingStore files,
       StagingState state,
-      @Nullable RestCreation creation) {
+      TableCreation.@Nullable Attempt creation) {
     this.catalog = catalog;
     this.base = base;
     this.updated = updated;
@@ -67,11 +65,9 @@ final class StagedVersion implements StagedUpdate {
     return base != null && Objects.equals(base.uuid(), table.uuid());
   }
 
-  /** Returns null unless the transaction endpoint of a REST catalog can publish this version. */
-  RestCatalog.@Nullable Change findRestChange() {
-    return catalog instanceof RestCatalog rest && base != null
-        ? new RestCatalog.Change(rest, base, updated)
-        : null;
+  /** Returns null for a new table, which cannot be sent together with others. */
+  CatalogTable.@Nullable Change findChange() {
+    return base == null ? null : new CatalogTable.Change(catalog, base, updated);
   }
 
   @Override
@@ -87,13 +83,11 @@ final class StagedVersion implements StagedUpdate {
   @Override
   public void beginCommit() {
     // After a longer check of the files, that of the base would no longer be recent.
-    if (catalog instanceof DirectoryCatalog directory
-        && Uris.isRemote(directory.getAddress())
-        && state.files.hasFewFiles()) {
-      earlyReads = directory.startCommit(base);
+    if (state.hasFewFiles()) {
+      startedCommit = catalog.startCommit(base);
     }
     try {
-      state.files.checkFilesExist();
+      state.checkAllFiles();
     } catch (RuntimeException e) {
       files.drainWrites();
       throw e;
@@ -116,11 +110,10 @@ final class StagedVersion implements StagedUpdate {
     }
     Predicate<TableMetadata> hasChange =
         current -> MarkerProperties.listMarkers(current).contains(marker) || hasSnapshot(current);
-    DirectoryCatalog.CommitReads reads = earlyReads;
-    earlyReads = null;
-    if (reads != null) {
-      return ((DirectoryCatalog) catalog)
-          .tryCommit(() -> reads, updated, hasChange, this::startHintUpdate);
+    CatalogTable.StartedCommit started = startedCommit;
+    startedCommit = null;
+    if (started != null) {
+      return started.tryCommit(updated, hasChange, this::startHintUpdate);
     }
     return creation == null
         ? catalog.tryCommit(base, updated, hasChange)

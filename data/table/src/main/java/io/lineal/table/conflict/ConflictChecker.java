@@ -1,7 +1,5 @@
 package io.lineal.table.conflict;
 
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.SnapshotEffects;
 import io.lineal.core.table.TableBase;
@@ -13,10 +11,11 @@ import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DeclaredTypes;
 import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.IcebergSchemas;
+import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.TableChanges;
+import io.lineal.table.write.CommitOperations;
 import io.lineal.table.write.CommitRequest;
-import io.lineal.table.write.ConsistencyRecord;
-import io.lineal.table.write.WritePlanner;
+import io.lineal.transaction.TransactionErrors;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,10 +42,12 @@ public final class ConflictChecker {
     TableTarget target = request.target();
     TableBase planned = target.base();
     if (planned != null && (base == null || !Objects.equals(base.uuid(), planned.uuid()))) {
-      throw createConflictException(target, "the table that it was planned for no longer exists");
+      throw TransactionErrors.createConflictError(
+          target, "the table that it was planned for no longer exists");
     }
     if (base != null && isRecreated(base, request)) {
-      throw createConflictException(target, "another job has dropped it and created it again");
+      throw TransactionErrors.createConflictError(
+          target, "another job has dropped it and created it again");
     }
     if (!request.isForced() && isReadByJob(base, request)) {
       checkUnchanged(store, base, request);
@@ -58,11 +59,11 @@ public final class ConflictChecker {
       checkReadRefs(base, request, planned);
     }
     if (target.mode() == WriteMode.CREATE) {
-      throw createConflictException(target, "another writer has created it");
+      throw TransactionErrors.createConflictError(target, "another writer has created it");
     }
     String definitionConflict = DefinitionChanges.findConflict(base, target);
     if (definitionConflict != null) {
-      throw createConflictException(target, definitionConflict);
+      throw TransactionErrors.createConflictError(target, definitionConflict);
     }
     DefinitionChange change = target.change();
     if (target.mode() == WriteMode.ALTER || (change != null && change.structure() != null)) {
@@ -74,17 +75,12 @@ public final class ConflictChecker {
             ? !reusesFieldId(base, target)
             : TableChanges.hasDefinition(base, target) && hasDeclaredTypes(base, target);
     if (!isCompatible || base.formatVersion() != TableChanges.FORMAT_VERSION) {
-      throw createConflictException(
+      throw TransactionErrors.createConflictError(
           target, "another writer has changed its schema, partitioning or format version");
     }
     if (target.mode() == WriteMode.REPLACE && (change == null || !change.discardsHistory())) {
-      checkBranches(base, target);
+      CommitOperations.checkBranches(base, target);
     }
-  }
-
-  public static LinealException createConflictException(TableTarget target, String cause) {
-    return new LinealException(
-        ErrorCode.COMMIT_CONFLICT, "Cannot commit to table %s: %s".formatted(target.name(), cause));
   }
 
   private static boolean isRecreated(TableMetadata table, CommitRequest request) {
@@ -122,7 +118,7 @@ public final class ConflictChecker {
         && (table == null
             || own != null
             || !ReadValidator.areReadsUnchanged(store, table, request))) {
-      throw createConflictException(
+      throw TransactionErrors.createConflictError(
           target,
           "the job read snapshot %s, and another writer has since made snapshot %s current, which may change what it read"
               .formatted(expectedId, currentId));
@@ -137,7 +133,7 @@ public final class ConflictChecker {
         && !isAltered
         && expectedSchemaId != null
         && table.currentSchemaId() != expectedSchemaId) {
-      throw createConflictException(
+      throw TransactionErrors.createConflictError(
           target, "the job read it, and another writer has since changed its schema");
     }
   }
@@ -147,7 +143,7 @@ public final class ConflictChecker {
         .filter(
             snapshot ->
                 snapshot.summary() != null
-                    && jobId.equals(snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY)))
+                    && jobId.equals(snapshot.summary().get(MarkerProperties.JOB_ID_PROPERTY)))
         .max(Comparator.comparingLong(Snapshot::sequenceNumber))
         .orElse(null);
   }
@@ -197,44 +193,12 @@ public final class ConflictChecker {
     for (String name : names) {
       if (TableChanges.getSnapshotId(table, name)
           != expectedIds.getOrDefault(name, SnapshotEffects.NO_SNAPSHOT)) {
-        throw createConflictException(
+        throw TransactionErrors.createConflictError(
             target,
             "the job read its branch or tag %s, which another writer has since changed"
                 .formatted(name));
       }
     }
-  }
-
-  /** A branch is read with the new schema, which must neither hide nor restore its values. */
-  public static void checkBranches(TableMetadata table, TableTarget target) {
-    String path = findColumnChangedInBranch(table, target);
-    if (path != null) {
-      throw createConflictException(
-          target,
-          "after another writer's commit, the write would change the values of column %s in branch %s"
-              .formatted(path, WritePlanner.findOtherBranch(table)));
-    }
-  }
-
-  /** Returns null if no branch besides main would read other values after the replacement. */
-  public static @Nullable String findColumnChangedInBranch(
-      TableMetadata table, TableTarget target) {
-    if (WritePlanner.findOtherBranch(table) == null) {
-      return null;
-    }
-    Map<String, Types.NestedField> oldFields = IcebergSchemas.indexFields(table.schema());
-    for (var entry : IcebergSchemas.indexFields(IcebergSchemas.createSchema(target)).entrySet()) {
-      Types.NestedField field = entry.getValue();
-      Types.NestedField oldField = oldFields.get(entry.getKey());
-      boolean isDropped =
-          field.fieldId() <= table.lastColumnId()
-              && table.schema().findField(field.fieldId()) == null;
-      if (isDropped
-          || (oldField != null && !IcebergSchemas.canPromote(oldField.type(), field.type()))) {
-        return entry.getKey();
-      }
-    }
-    return null;
   }
 
   /** Returns whether the rows were checked against the limits that the table has now. */

@@ -12,10 +12,9 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.directory.DroppedTables;
-import io.lineal.table.catalog.rest.RestCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
+import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.TableChanges;
@@ -73,10 +72,9 @@ public final class InputWriters {
         selectFiles(store.listObjects(JobLayout.getAnnouncementRoot(read.location())))
             .flatMap(object -> Stream.ofNullable(readText(store, object.uri())))
             .toList();
-    MetadataCatalog catalog =
-        read.catalogUrl() == null
-            ? new DirectoryCatalog(store, read.location())
-            : new RestCatalog(read.catalogUrl());
+    CatalogTable catalog =
+        CatalogRegistry.openTable(
+            store, Objects.requireNonNullElse(read.catalogUrl(), read.location()));
     this.table = catalog.loadMetadata();
     String archiveUri = JobLayout.getAnnouncementArchive(read.location());
     this.archivedChanges = Suppliers.memoize(() -> listArchive(archiveUri));
@@ -214,7 +212,7 @@ public final class InputWriters {
 
   private static boolean hasDefinition(TableMetadata table, TableScan scan) {
     return !scan.getRead().readsMetadata()
-        && !DroppedTables.isDropped(table)
+        && !DefinitionChanges.isDropped(table)
         && IcebergSchemas.getFieldIds(table.schema()).equals(scan.fieldIds());
   }
 

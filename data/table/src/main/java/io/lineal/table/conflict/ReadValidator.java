@@ -14,7 +14,8 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.TableChanges;
@@ -175,7 +176,7 @@ public final class ReadValidator {
   private static boolean hasMissedCommit(
       Store store, TableTarget input, TableCommit commit, List<TableScan> scans) {
     List<TableScan> changedScans = scans.stream().filter(scan -> scan.isChangedBy(input)).toList();
-    TableMetadata table = MetadataCatalog.openForTarget(store, input).loadMetadata();
+    TableMetadata table = CatalogRegistry.openTable(store, input).loadMetadata();
     if (table != null && hasSnapshotIsolation(table)) {
       return false;
     }
@@ -242,7 +243,7 @@ public final class ReadValidator {
    */
   public static Predicate<TableScan> previewCommit(Store store, CommitRequest request) {
     TableTarget target = request.target();
-    MetadataCatalog catalog = MetadataCatalog.openForTarget(store, target);
+    CatalogTable catalog = CatalogRegistry.openTable(store, target);
     TableMetadata base = catalog.loadMetadata();
     if (base == null) {
       return _ -> true;
@@ -261,13 +262,14 @@ public final class ReadValidator {
   }
 
   private static Optional<TableMetadata> tryStageCommit(
-      Store store, MetadataCatalog catalog, TableMetadata base, CommitRequest request) {
+      Store store, CatalogTable catalog, TableMetadata base, CommitRequest request) {
     try {
       return Optional.of(
           IcebergErrors.translateErrors(
               catalog.getAddress(),
               () -> {
-                SnapshotWriter writer = new SnapshotWriter(store, request, null);
+                ConflictChecker.checkConflicts(store, base, request);
+                SnapshotWriter writer = new SnapshotWriter(store, request);
                 return request.target().mode() == TableTarget.WriteMode.ALTER
                     ? writer.changeDefinition(catalog, base).table()
                     : writer.writeSnapshot(catalog, base, Map.of()).table();

@@ -13,8 +13,9 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Store.PendingWrite;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.DirectoryExchange;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.maintenance.TableMaintenance;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
+import io.lineal.table.expiry.SnapshotExpiry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -41,8 +42,8 @@ public final class ExportPublisher {
 
   private final Store store;
   private final ExportDirectory destination;
-  private final DirectoryCatalog catalog;
-  private final TableMaintenance maintenance;
+  private final CatalogTable catalog;
+  private final SnapshotExpiry expiry;
 
   /** Has a directory for each attempt to replace the destination atomically. */
   private final String attemptsUri;
@@ -79,8 +80,8 @@ public final class ExportPublisher {
     this.progressListener = progressListener;
     this.store = store;
     this.destination = new ExportDirectory(store, target.name());
-    this.catalog = new DirectoryCatalog(store, target.location());
-    this.maintenance = new TableMaintenance(store, target);
+    this.catalog = CatalogRegistry.openTable(store, target.location());
+    this.expiry = new SnapshotExpiry(store, target.name(), catalog);
     this.attemptsUri = target.location() + "/_attempts";
     this.writesUri = target.location() + "/_writes";
     this.successUri = destination.uri() + "/" + ExportDirectory.SUCCESS_NAME;
@@ -224,7 +225,7 @@ public final class ExportPublisher {
     List<ExportedFiles.File> files = export.listFiles();
     ExportFormat format = export.getFormat();
     destination.checkReplaceable(format.mode());
-    maintenance.expireEarlierSnapshots();
+    expiry.expireEarlierSnapshots();
     revokeWrites(number -> number < getNumber(table));
     store.putObject(
         "%s/%d-%s"

@@ -6,7 +6,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.Manifests;
-import io.lineal.table.write.ConsistencyRecord;
+import io.lineal.table.iceberg.MarkerProperties;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -45,7 +45,7 @@ final class ExportedFiles {
 
   private String getJobId() {
     return Objects.requireNonNull(
-        table.currentSnapshot().summary().get(ConsistencyRecord.JOB_ID_PROPERTY));
+        table.currentSnapshot().summary().get(MarkerProperties.JOB_ID_PROPERTY));
   }
 
   ExportFormat getFormat() {

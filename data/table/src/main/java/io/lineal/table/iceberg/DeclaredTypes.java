@@ -3,7 +3,6 @@ package io.lineal.table.iceberg;
 import io.lineal.core.table.ColumnDeclaration;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.type.DataType;
-import io.lineal.table.write.ConsistencyRecord;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -74,7 +73,7 @@ public final class DeclaredTypes {
     Snapshot snapshot = table.currentSnapshot();
     while (snapshot != null
         && (snapshot.summary() == null
-            || !snapshot.summary().containsKey(ConsistencyRecord.JOB_ID_PROPERTY))) {
+            || !snapshot.summary().containsKey(MarkerProperties.JOB_ID_PROPERTY))) {
       if (snapshot.parentId() == null) {
         return true;
       }

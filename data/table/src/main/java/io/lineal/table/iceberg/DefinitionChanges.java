@@ -4,7 +4,6 @@ import io.lineal.core.file.ExportFormat;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.DefinitionChange.Structure;
 import io.lineal.core.table.TableTarget;
-import io.lineal.table.catalog.directory.DroppedTables;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -35,7 +34,7 @@ public final class DefinitionChanges {
         || ExportFormat.isFormatProperty(key)
         || key.startsWith(RetypedFields.PROPERTY_PREFIX)
         || key.equals(RECREATION_PROPERTY)
-        || key.equals(DroppedTables.PROPERTY);
+        || key.equals(DefinitionChange.DROPPED_PROPERTY);
   }
 
   public static Structure describeStructure(TableMetadata table) {
@@ -118,6 +117,13 @@ public final class DefinitionChanges {
     return builder.setProperties(change.properties().applyTo(table.properties())).build();
   }
 
+  /**
+   * Returns whether DROP TABLE has committed, so that only the removal from the catalog remains.
+   */
+  public static boolean isDropped(@Nullable TableMetadata table) {
+    return table != null && table.properties().containsKey(DefinitionChange.DROPPED_PROPERTY);
+  }
+
   private static void setStructure(
       TableMetadata.Builder builder, Structure structure, int lastColumnId) {
     Schema schema = SchemaParser.fromJson(structure.schema());
@@ -130,7 +136,7 @@ public final class DefinitionChanges {
   /** Returns why the commit of {@code target} cannot follow {@code table}, or null if it can. */
   public static @Nullable String findConflict(TableMetadata table, TableTarget target) {
     DefinitionChange change = target.change();
-    if (DroppedTables.isDropped(table)) {
+    if (isDropped(table)) {
       return "another job has dropped it";
     }
     return change != null

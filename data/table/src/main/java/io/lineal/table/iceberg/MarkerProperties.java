@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores each transaction's marker as JSON in the table property {@code lineal.transaction.ID}. */
 public final class MarkerProperties {
+  /** The key of a snapshot's summary that names the job which has written it. */
+  public static final String JOB_ID_PROPERTY = "lineal.job-id";
+
   public static final String PREFIX = "lineal.transaction.";
 
   /** Identifies a commit in its snapshot, in case another engine replaces all table properties. */

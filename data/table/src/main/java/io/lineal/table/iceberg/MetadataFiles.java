@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the earlier versions of a table, without its catalog. */
 public final class MetadataFiles {
+  /** The file from which a hadoop catalog reads the current version number. */
+  public static final String HINT_NAME = "version-hint.text";
+
   private MetadataFiles() {}
 
   /** Returns null for a version that was deleted or emptied, or that only its catalog may read. */

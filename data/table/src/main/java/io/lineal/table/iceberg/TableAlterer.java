@@ -9,7 +9,6 @@ import io.lineal.core.table.TableAlteration;
 import io.lineal.core.table.TableDescription;
 import io.lineal.core.table.WriteOrder;
 import io.lineal.core.type.DataType;
-import io.lineal.table.write.WritePlanner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

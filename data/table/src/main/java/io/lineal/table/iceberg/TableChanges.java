@@ -5,7 +5,6 @@ import io.lineal.core.table.BranchWrite;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.SnapshotEffects;
 import io.lineal.core.table.TableTarget;
-import io.lineal.table.write.WritePlanner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +46,27 @@ public final class TableChanges {
     }
     TableMetadata kept = change.discardsHistory() ? DefinitionChanges.discardHistory(base) : base;
     return DefinitionChanges.applyChange(applyWriteMode(kept, target), change);
+  }
+
+  /** Returns null if no branch besides main would read other values after the replacement. */
+  public static @Nullable String findColumnChangedInBranch(
+      TableMetadata table, TableTarget target) {
+    if (WritePlanner.findOtherBranch(table) == null) {
+      return null;
+    }
+    Map<String, Types.NestedField> oldFields = IcebergSchemas.indexFields(table.schema());
+    for (var entry : IcebergSchemas.indexFields(IcebergSchemas.createSchema(target)).entrySet()) {
+      Types.NestedField field = entry.getValue();
+      Types.NestedField oldField = oldFields.get(entry.getKey());
+      boolean isDropped =
+          field.fieldId() <= table.lastColumnId()
+              && table.schema().findField(field.fieldId()) == null;
+      if (isDropped
+          || (oldField != null && !IcebergSchemas.canPromote(oldField.type(), field.type()))) {
+        return entry.getKey();
+      }
+    }
+    return null;
   }
 
   /** Only REPLACE changes an existing table; it keeps the properties, tags and other branches. */

@@ -3,13 +3,11 @@ package io.lineal.table.location;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.rest.RestCatalogClient;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The value of {@code --table NAME=PATH[?option=value&...]}.
  *
- * @param path a file, directory, glob, comma-separated list of those, or Iceberg REST catalog URL
+ * @param path a file, directory, glob, comma-separated list of those, or the URL of a catalog
  */
 public record TableDefinition(String path, Map<String, String> options) {
   private static final Pattern OPTIONS_START =
@@ -30,7 +28,6 @@ public record TableDefinition(String path, Map<String, String> options) {
   private static final Pattern DATA_DIRECTORY =
       Pattern.compile("(?i)((?:^\\?|&)data_directory=)([^&]*)");
   private static final Pattern PERCENT_ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
-  private static final Pattern CATALOG_URL = Pattern.compile("(?i)https?://.*");
 
   public static TableDefinition parseDefinition(String text) {
     int optionsIndex = findOptionsIndex(text);
@@ -53,45 +50,20 @@ public record TableDefinition(String path, Map<String, String> options) {
     return new TableDefinition(text.substring(0, optionsIndex), options);
   }
 
-  /** Resolves relative paths against this process's working directory; a client calls it. */
-  public static String normalizeDefinition(String text) {
+  /** Returns the part of {@code text} after its path, with an absolute {@code data_directory}. */
+  public static String normalizeOptions(String text) {
     TableDefinition definition = parseDefinition(text);
-    String path =
-        isCatalogUrl(definition.path) ? definition.path : String.join(",", definition.getUris());
     if (!isRelative(definition.options.getOrDefault("data_directory", ""))) {
       // The text is part of the digest that is stored with a submission key.
-      return path + text.substring(findOptionsIndex(text));
+      return text.substring(findOptionsIndex(text));
     }
-    return path
-        + DATA_DIRECTORY
-            .matcher(text.substring(findOptionsIndex(text)))
-            .replaceFirst(
-                option ->
-                    Matcher.quoteReplacement(
-                        option.group(1)
-                            + Uris.normalizeUri(decodePercentEscapes(option.group(2)))
-                                .replace("%", "%25")
-                                .replace("&", "%26")));
-  }
-
-  /** Like {@link #normalizeDefinition}, for a directory or a REST catalog's URL. */
-  public static String normalizeWarehouse(String warehouse) {
-    return isCatalogUrl(warehouse) ? normalizeDefinition(warehouse) : Uris.normalizeUri(warehouse);
-  }
-
-  /** Refuses relative paths, for which a coordinator would use its own working directory. */
-  public static void checkAbsolute(Collection<String> definitions, @Nullable String warehouse) {
-    List<String> locations = new ArrayList<>();
-    List<String> texts = new ArrayList<>(definitions);
-    if (warehouse != null) {
-      (isCatalogUrl(warehouse) ? texts : locations).add(warehouse);
-    }
-    for (String text : texts) {
-      TableDefinition definition = parseDefinition(text);
-      locations.addAll(isCatalogUrl(text) ? List.of() : definition.splitPath());
-      locations.add(definition.options.getOrDefault("data_directory", ""));
-    }
-    locations.forEach(TableDefinition::checkAbsoluteLocation);
+    return DATA_DIRECTORY
+        .matcher(text.substring(findOptionsIndex(text)))
+        .replaceFirst(
+            option ->
+                Matcher.quoteReplacement(
+                    option.group(1)
+                        + escapeValue(Uris.normalizeUri(decodePercentEscapes(option.group(2))))));
   }
 
   public static void checkAbsoluteLocation(String location) {
@@ -116,21 +88,12 @@ public record TableDefinition(String path, Map<String, String> options) {
     }
   }
 
-  public static boolean isCatalogUrl(String path) {
-    return CATALOG_URL.matcher(path).matches();
-  }
-
-  /** Asks the REST catalog at this URL for its configuration. */
-  public RestCatalogClient openCatalog() {
-    return new RestCatalogClient(path, options.get("warehouse"));
-  }
-
   public List<String> getUris() {
     return splitPath().stream().map(TableDefinition::normalizePattern).toList();
   }
 
   /** Splits the path at commas outside braces. A backslash makes the next character literal. */
-  private List<String> splitPath() {
+  public List<String> splitPath() {
     List<String> patterns = new ArrayList<>();
     int startIndex = 0;
     int braceDepth = 0;
@@ -147,6 +110,16 @@ public record TableDefinition(String path, Map<String, String> options) {
     }
     patterns.add(path.substring(startIndex).strip());
     return patterns;
+  }
+
+  /** Returns the catalog at {@code path} in the form of {@code --warehouse}. */
+  public String formatCatalogUri() {
+    String warehouse = options.get("warehouse");
+    return warehouse == null ? path : path + "?warehouse=" + escapeValue(warehouse);
+  }
+
+  private static String escapeValue(String value) {
+    return value.replace("%", "%25").replace("&", "%26");
   }
 
   /** The working directory is literal text, whatever characters it has. */

@@ -12,23 +12,16 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.catalog.PendingCreations;
-import io.lineal.table.catalog.directory.DeletionList;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.directory.VersionListing;
-import io.lineal.table.catalog.rest.CreationRecords;
-import io.lineal.table.catalog.rest.RestCatalog;
 import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.conflict.InputWriters;
-import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.OutputManifests;
 import io.lineal.table.location.CircuitBreaker;
 import io.lineal.table.write.ConsistencyRecord;
 import io.lineal.table.write.JobSnapshots;
 import io.lineal.table.write.RecordCopies;
 import io.lineal.transaction.JobTransactions;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -172,12 +165,10 @@ public final class JobCleaner {
     listDirectoryUris(job, targets).forEach(uri -> candidateUris.addAll(listUris(uri)));
     boolean hasOtherAttempt = false;
     for (TableTarget target : targets) {
-      if (target.catalogUrl() != null
-          && MetadataCatalog.openForTarget(store, target) instanceof RestCatalog rest) {
-        CreationRecords records = new CreationRecords(store, rest, target, job.id(), null);
-        records.dropTransitTables(candidateUris);
-        hasOtherAttempt |= records.hasOtherAttempt(candidateUris);
-      }
+      hasOtherAttempt |=
+          CatalogRegistry.openTable(store, target)
+              .openCreation(store, target, job.id(), null)
+              .cleanAttempts(candidateUris);
     }
     List<String> creationUris =
         candidateUris.stream().filter(PendingCreations::isMarkerUri).toList();
@@ -220,7 +211,9 @@ public final class JobCleaner {
             .map(TableTarget::location)
             .distinct()
             .mapToInt(
-                location -> deleteWriteProbes(location) + cleanSharedMetadata(job.id(), location))
+                location ->
+                    deleteWriteProbes(location)
+                        + CatalogRegistry.openTable(store, location).cleanMetadata(job.id()))
             .sum()
         + OutsideProbes.deleteProbes(store, targets);
   }
@@ -257,7 +250,7 @@ public final class JobCleaner {
     }
     TableMetadata table;
     try {
-      table = MetadataCatalog.openForTarget(store, target).loadMetadata();
+      table = CatalogRegistry.openTable(store, target).loadMetadata();
     } catch (LinealException e) {
       // The token has expired, but a transaction that has not committed is in no table.
       if (e.getCode() == ErrorCode.ACCESS_DENIED
@@ -412,34 +405,6 @@ public final class JobCleaner {
       store.deleteObjects(uris);
     }
     return uris.size();
-  }
-
-  /** Repairs what a kill during a publication leaves: a temporary file or a stale hint. */
-  private int cleanSharedMetadata(String jobId, String location) {
-    DirectoryCatalog catalog = new DirectoryCatalog(store, location);
-    catalog.updateVersionHint();
-    VersionListing listing = VersionListing.listVersions(store, catalog.getMetadataDirectory());
-    DeletionList.deleteFinishedLists(store, listing);
-    for (String uri : listing.staleUris()) {
-      // The job's request has arrived after DROP TABLE, and other engines would read this version.
-      byte[] content = store.readObject(uri);
-      if (content != null
-          && new String(content, StandardCharsets.UTF_8)
-              .contains(MarkerProperties.PREFIX + jobId + "-")) {
-        store.deleteObjects(List.of(uri));
-      }
-    }
-    List<String> temporaryUris =
-        listing.objects().stream()
-            .map(Store.ObjectInfo::uri)
-            .filter(AtomicFiles::isTemporaryFile)
-            .toList();
-    store.deleteObjects(temporaryUris);
-    if (listing.objects().size() == temporaryUris.size()) {
-      // The job would have created the table.
-      store.deleteEmptyDirectories(location);
-    }
-    return temporaryUris.size();
   }
 
   private List<String> listUris(String directoryUri) {

@@ -5,6 +5,8 @@ import io.lineal.core.table.DataFileName;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.storage.Store;
+import io.lineal.table.expiry.FileGroup;
+import io.lineal.table.expiry.JobRecords;
 import io.lineal.table.iceberg.DroppedSources;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;

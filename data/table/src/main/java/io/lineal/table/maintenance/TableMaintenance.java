@@ -4,36 +4,25 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableTarget;
-import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.ExpiryIntents;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.directory.VersionExpiry;
-import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
+import io.lineal.table.expiry.DeletedFiles;
+import io.lineal.table.expiry.SnapshotExpiry;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.Relocation;
-import io.lineal.table.iceberg.TableChanges;
-import io.lineal.table.location.TableLocations;
 import io.lineal.table.scan.IcebergTable;
 import io.lineal.table.scan.TableResolver;
-import io.lineal.table.write.ConsistencyRecord;
-import io.lineal.table.write.StagingOperations;
 import io.lineal.transaction.Marker;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
-import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /** History, verification and snapshot expiry of one Iceberg table. */
@@ -41,17 +30,13 @@ public final class TableMaintenance {
   /** What an expiry removed. */
   public record Expiry(List<Long> snapshotIds, int fileCount) {}
 
-  private static final int MAX_ATTEMPT_COUNT = 100;
   private static final Duration PREPARED_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final Duration DEFAULT_MAX_AGE = Duration.ofDays(7);
-  private static final Comparator<Snapshot> SNAPSHOT_ORDER =
-      Comparator.comparingLong(Snapshot::sequenceNumber)
-          .thenComparingLong(Snapshot::timestampMillis);
 
   private final Store store;
   private final String name;
-  private final MetadataCatalog catalog;
+  private final CatalogTable catalog;
+  private final SnapshotExpiry expiry;
   private final @Nullable Long definedSnapshotId;
 
   /** {@code definitions} maps NAME to PATH[?options]. */
@@ -61,30 +46,31 @@ public final class TableMaintenance {
     this.name = name;
     TableResolver resolver = new TableResolver(store, definitions, warehouse);
     this.catalog = resolver.getCatalog(name);
+    this.expiry = new SnapshotExpiry(store, name, catalog);
     this.definedSnapshotId = resolver.getDefinition(name).findSnapshotId();
   }
 
   public TableMaintenance(Store store, TableTarget target) {
     this.store = store;
     this.name = target.name();
-    this.catalog = MetadataCatalog.openForTarget(store, target);
+    this.catalog = CatalogRegistry.openTable(store, target);
+    this.expiry = new SnapshotExpiry(store, name, catalog);
     this.definedSnapshotId = null;
   }
 
   /** Returns the snapshots that have not expired, oldest first. */
   public List<SnapshotInfo> listHistory() {
-    TableMetadata table = loadTable();
+    TableMetadata table = expiry.loadTable();
     // Users check here whether a killed run has committed, and other engines must then agree.
-    if (catalog instanceof DirectoryCatalog directory
-        && (!directory.hasVersionHint()
-            || (table.currentSnapshot() != null
-                && SnapshotInfo.create(table.currentSnapshot(), null)
-                    .summary()
-                    .containsKey(ConsistencyRecord.JOB_ID_PROPERTY)))) {
-      directory.tryUpdateVersionHint();
+    if (catalog.lacksVersionHint()
+        || (table.currentSnapshot() != null
+            && SnapshotInfo.create(table.currentSnapshot(), null)
+                .summary()
+                .containsKey(MarkerProperties.JOB_ID_PROPERTY))) {
+      catalog.tryUpdateVersionHint();
     }
     return table.snapshots().stream()
-        .sorted(SNAPSHOT_ORDER)
+        .sorted(SnapshotExpiry.SNAPSHOT_ORDER)
         .map(snapshot -> SnapshotInfo.create(snapshot, table.currentSnapshot()))
         .toList();
   }
@@ -100,7 +86,7 @@ public final class TableMaintenance {
 
   /** Verifies a snapshot; null selects the one that queries of the table read. */
   public Verification verifySnapshot(@Nullable Long snapshotId) {
-    TableMetadata table = loadTable();
+    TableMetadata table = expiry.loadTable();
     Long selectedId = snapshotId != null ? snapshotId : definedSnapshotId;
     Snapshot snapshot =
         selectedId == null
@@ -132,17 +118,11 @@ public final class TableMaintenance {
           "Table %s has the option snapshot, so it is read-only; omit the option to expire its snapshots"
               .formatted(name));
     }
-    List<Long> snapshotIds = commitExpiry(this::loadUnpreparedTable, cutoff, retainedCount);
+    List<Long> snapshotIds = expiry.commitExpiry(this::loadUnpreparedTable, cutoff, retainedCount);
     Set<Long> restoredIds = new HashSet<>();
-    int fileCount = deleteExpiredFiles(() -> {}, restoredIds::add).totalCount();
+    int fileCount = expiry.deleteExpiredFiles(() -> {}, restoredIds::add).totalCount();
     return new Expiry(
         snapshotIds.stream().filter(id -> !restoredIds.contains(id)).toList(), fileCount);
-  }
-
-  /** For an export's staging table, whose transactions depend only on its current snapshot. */
-  public void expireEarlierSnapshots() {
-    var _ = commitExpiry(this::loadTable, Instant.ofEpochMilli(Long.MAX_VALUE), 1);
-    var _ = deleteExpiredFiles(() -> {});
   }
 
   /**
@@ -152,7 +132,7 @@ public final class TableMaintenance {
   private TableMetadata loadUnpreparedTable() {
     long deadlineNanos = System.nanoTime() + PREPARED_TIMEOUT.toNanos();
     while (true) {
-      TableMetadata table = loadTable();
+      TableMetadata table = expiry.loadTable();
       Marker prepared =
           MarkerProperties.listMarkers(table).stream()
               .filter(marker -> marker.state() == Marker.State.PREPARED)
@@ -174,127 +154,6 @@ public final class TableMaintenance {
 
   /** Deletes the files of the snapshots that any expiry has removed so far. */
   public DeletedFiles deleteExpiredFiles(Runnable progressListener) {
-    return deleteExpiredFiles(progressListener, _ -> {});
-  }
-
-  private DeletedFiles deleteExpiredFiles(
-      Runnable progressListener, LongConsumer restorationListener) {
-    TableMetadata table = loadTable();
-    for (int restorationCount = 0; ; ) {
-      checkOwnsFiles(table);
-      try {
-        Map<String, ExpiryIntents.Removal> intents = ExpiryIntents.readIntents(store, table);
-        LostReferences lost =
-            catalog instanceof DirectoryCatalog
-                ? null
-                : LostReferences.findReferences(store, table, intents.values());
-        if (lost != null) {
-          if (++restorationCount > MAX_ATTEMPT_COUNT) {
-            throw lost.createFailure("the table has changed during each attempt");
-          }
-          var _ = catalog.tryCommit(table, lost.restoreReferences(table));
-          restorationListener.accept(lost.snapshotId());
-          table = loadTable();
-          continue;
-        }
-        DeletedFiles files = ExpiredFiles.deleteFiles(store, table, intents, progressListener);
-        if (catalog instanceof DirectoryCatalog directory) {
-          VersionExpiry.emptyOldVersions(store, directory, table);
-        }
-        return files;
-      } catch (ObjectChangedException e) {
-        // A concurrent expiry may have removed a snapshot that this one retained.
-        TableMetadata current = loadTable();
-        if (table.snapshots().stream()
-            .allMatch(old -> current.snapshot(old.snapshotId()) != null)) {
-          throw e;
-        }
-        table = current;
-      }
-    }
-  }
-
-  /** Reads no manifest, so that an attempt is short enough to win against frequent commits. */
-  private List<Long> commitExpiry(
-      Supplier<TableMetadata> loader, @Nullable Instant cutoff, @Nullable Integer retainedCount) {
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      TableMetadata base = loader.get();
-      TableMetadata updated =
-          IcebergErrors.translateErrors(
-              catalog.getAddress(), () -> applyRetention(base, cutoff, retainedCount));
-      List<Snapshot> expired =
-          base.snapshots().stream()
-              .filter(snapshot -> updated.snapshot(snapshot.snapshotId()) == null)
-              .toList();
-      if (!expired.isEmpty()) {
-        ExpiryIntents.writeIntent(store, base, expired);
-      }
-      if (updated.changes().isEmpty() || catalog.tryCommit(base, updated)) {
-        return expired.stream().map(Snapshot::snapshotId).toList();
-      }
-    }
-    throw new LinealException(
-        ErrorCode.COMMIT_CONFLICT,
-        "Table %s changed during each of %d attempts to expire its snapshots; run the command again"
-            .formatted(name, MAX_ATTEMPT_COUNT));
-  }
-
-  private void checkOwnsFiles(TableMetadata table) {
-    if (!TableLocations.isSameDirectory(catalog.resolveWriteLocation(table), table.location())
-        || !table.propertyAsBoolean(
-            TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)) {
-      throw IcebergErrors.createUnsupportedException(
-          name,
-          "may share its files: it has gc.enabled=false, or is a copy of %s"
-              .formatted(table.location()));
-    }
-  }
-
-  private TableMetadata applyRetention(
-      TableMetadata table, @Nullable Instant cutoff, @Nullable Integer retainedCount) {
-    checkOwnsFiles(table);
-    int minSnapshotCount =
-        Objects.requireNonNullElseGet(
-            retainedCount, () -> table.propertyAsInt(TableProperties.MIN_SNAPSHOTS_TO_KEEP, 1));
-    long cutoffMillis =
-        cutoff != null
-            ? cutoff.toEpochMilli()
-            : System.currentTimeMillis()
-                - table.propertyAsLong(
-                    TableProperties.MAX_SNAPSHOT_AGE_MS, DEFAULT_MAX_AGE.toMillis());
-    TableMetadata retained =
-        StagingOperations.previewTransaction(
-            store,
-            table,
-            table.location(),
-            preview ->
-                preview
-                    .expireSnapshots()
-                    .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
-                    .expireOlderThan(cutoffMillis)
-                    .retainLast(minSnapshotCount)
-                    .commit());
-    TableMetadata.Builder builder = TableChanges.startChange(table);
-    table.refs().keySet().stream()
-        .filter(ref -> !retained.refs().containsKey(ref))
-        .forEach(builder::removeRef);
-    // Iceberg counts only ancestors as retained, but replacing a table starts a new ancestry.
-    List<Snapshot> expired =
-        table.snapshots().stream()
-            .sorted(SNAPSHOT_ORDER.reversed())
-            .skip(minSnapshotCount)
-            .filter(snapshot -> retained.snapshot(snapshot.snapshotId()) == null)
-            .toList();
-    return (expired.isEmpty() ? builder : builder.removeSnapshots(expired)).build();
-  }
-
-  private TableMetadata loadTable() {
-    TableMetadata table = catalog.loadMetadata();
-    if (table == null) {
-      throw new LinealException(
-          ErrorCode.TABLE_NOT_FOUND,
-          "Table %s: no Iceberg table is at %s".formatted(name, catalog.getAddress()));
-    }
-    return table;
+    return expiry.deleteExpiredFiles(progressListener, _ -> {});
   }
 }

@@ -4,7 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableCommit;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.PendingCreations;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.Relocation;
@@ -34,7 +34,7 @@ public final class TableTransactions {
 
   private final TransactionContext context;
   private final String name;
-  private final MetadataCatalog catalog;
+  private final CatalogTable catalog;
 
   /** {@code definitions} maps NAME to PATH[?options]. */
   public TableTransactions(

@@ -4,7 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.task.Cancellation;
 import io.lineal.storage.BackgroundRequest;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.transaction.Marker;
 import java.time.Duration;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadedVersions {
   /** {@code metadata} is null if the table did not exist. */
-  record Version(MetadataCatalog catalog, @Nullable TableMetadata metadata) {
+  record Version(CatalogTable catalog, @Nullable TableMetadata metadata) {
     private List<?> getVersionKey() {
       return metadata == null
           ? List.of()

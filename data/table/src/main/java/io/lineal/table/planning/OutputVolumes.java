@@ -9,9 +9,9 @@ import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.VolumeGuard;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.TableDefinitions;
 import io.lineal.table.iceberg.Manifests;
-import io.lineal.table.location.TableDefinition;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.util.LinkedHashMap;
@@ -43,7 +43,7 @@ public final class OutputVolumes {
       Store store, @Nullable String warehouse, List<TableTarget> targets) {
     OutputVolumes outputs =
         new OutputVolumes(
-            store, warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse));
+            store, warehouse == null ? null : TableDefinitions.normalizeWarehouse(warehouse));
     for (TableTarget target : targets) {
       outputs.pinDirectory(target, target.location() + "/metadata");
       outputs.pinDirectory(target, target.dataLocation());
@@ -55,7 +55,7 @@ public final class OutputVolumes {
   /** Returns the volumes of a local warehouse and of the namespaces that {@code changes} write. */
   public static List<Volume> pinWarehouse(
       Store store, String warehouse, List<CatalogChange> changes) {
-    String uri = TableDefinition.normalizeWarehouse(warehouse);
+    String uri = TableDefinitions.normalizeWarehouse(warehouse);
     if (Uris.isRemote(uri)) {
       return List.of();
     }
@@ -149,7 +149,7 @@ public final class OutputVolumes {
   }
 
   private boolean hasFilesIn(TableTarget target, String directoryUri) {
-    TableMetadata table = MetadataCatalog.openForTarget(store, target).loadMetadata();
+    TableMetadata table = CatalogRegistry.openTable(store, target).loadMetadata();
     return table != null
         && table.currentSnapshot() != null
         && new Manifests(store, table)

@@ -1,14 +1,15 @@
 package io.lineal.table.planning;
 
 import io.lineal.core.table.TableBase;
+import io.lineal.core.table.TableUris;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.VolumeGuard;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.TableChanges;
 import io.lineal.table.location.SharedLoads;
-import io.lineal.table.location.TableDefinition;
 import io.lineal.table.location.TableLocations;
 import io.lineal.transaction.Marker;
 import java.util.ArrayList;
@@ -47,9 +48,9 @@ final class PinnedTables {
     /** The directory that the catalog has given for writes; null until the first. */
     @Nullable String givenLocation;
 
-    private final MetadataCatalog catalog;
+    private final CatalogTable catalog;
 
-    private PinnedTable(MetadataCatalog catalog, @Nullable TableMetadata metadata) {
+    private PinnedTable(CatalogTable catalog, @Nullable TableMetadata metadata) {
       this.catalog = catalog;
       this.metadata = metadata;
       this.planned = new PlannedDefinition(metadata);
@@ -75,7 +76,7 @@ final class PinnedTables {
     }
   }
 
-  private record FirstUse(MetadataCatalog catalog, TableMetadata metadata, PinnedTable table) {}
+  private record FirstUse(CatalogTable catalog, TableMetadata metadata, PinnedTable table) {}
 
   private final Map<String, PinnedTable> tablesByAddress = new HashMap<>();
   private final List<FirstUse> firstUses = new ArrayList<>();
@@ -105,8 +106,8 @@ final class PinnedTables {
     return tablesByAddress.values();
   }
 
-  PinnedTable pinTable(MetadataCatalog catalog) {
-    if (directoryCheck != null && !TableDefinition.isCatalogUrl(catalog.getAddress())) {
+  PinnedTable pinTable(CatalogTable catalog) {
+    if (directoryCheck != null && catalog.findCatalogUrl() == null) {
       directoryCheck.accept(catalog.getAddress());
       directoryCheck.accept(catalog.getAddress() + "/metadata");
     }
@@ -114,21 +115,21 @@ final class PinnedTables {
   }
 
   /** For the staging table of an export, which is beside the directory that was checked. */
-  PinnedTable pinUncheckedTable(MetadataCatalog catalog) {
+  PinnedTable pinUncheckedTable(CatalogTable catalog) {
     return tablesByAddress.computeIfAbsent(
         TableLocations.resolveLinks(catalog.getAddress()), _ -> loadTable(catalog));
   }
 
   List<String> listCatalogLocations() {
     return firstUses.stream()
-        .filter(use -> TableDefinition.isCatalogUrl(use.catalog().getAddress()))
+        .filter(use -> use.catalog().findCatalogUrl() != null)
         .map(use -> use.metadata().location())
         .filter(TableLocations::isSupported)
         .map(Uris::normalizeUri)
         .toList();
   }
 
-  private PinnedTable loadTable(MetadataCatalog catalog) {
+  private PinnedTable loadTable(CatalogTable catalog) {
     TableMetadata metadata = loadMetadata(catalog.getAddress(), catalog::loadMetadata);
     if (metadata == null) {
       VolumeGuard.checkProcessMounts(Uris.resolveUri(catalog.getAddress(), "metadata"));
@@ -137,7 +138,7 @@ final class PinnedTables {
     // A copy of a table, or one of its metadata files, has its UUID but does not follow its writes.
     if (metadata == null
         || metadata.uuid() == null
-        || !(TableDefinition.isCatalogUrl(catalog.getAddress())
+        || !(catalog.findCatalogUrl() != null
             || TableLocations.isSameDirectory(catalog.getAddress(), metadata.location()))) {
       return new PinnedTable(catalog, metadata);
     }
@@ -155,8 +156,8 @@ final class PinnedTables {
   private static boolean isAlias(FirstUse first, String address, TableMetadata metadata) {
     List<String> identifiers =
         Stream.of(first.catalog().getAddress(), address)
-            .filter(TableDefinition::isCatalogUrl)
-            .map(url -> url.substring(url.indexOf("/namespaces/")))
+            .filter(CatalogRegistry::isCatalogUrl)
+            .map(TableUris::getIdentifier)
             .toList();
     if (identifiers.isEmpty()) {
       return true;
@@ -197,7 +198,7 @@ final class PinnedTables {
             .filter(table -> table.metadata != null || table.writtenName != null)
             .map(table -> new LoadedVersions.Version(table.catalog, table.metadata))
             .toList();
-    List<MetadataCatalog> missingTables =
+    List<CatalogTable> missingTables =
         tablesByAddress.values().stream()
             .filter(table -> table.metadata == null)
             .map(table -> table.catalog)

@@ -1,6 +1,6 @@
 package io.lineal.table.planning;
 
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.transaction.Marker;
 import java.util.List;
 
@@ -13,7 +13,7 @@ import java.util.List;
 public record PinnedVersions(
     List<Marker> markers,
     LoadedVersions loadedVersions,
-    List<MetadataCatalog> missingTables,
+    List<CatalogTable> missingTables,
     PinnedViews views) {
   public static final PinnedVersions NONE =
       new PinnedVersions(List.of(), LoadedVersions.NONE, List.of(), PinnedViews.NONE);

@@ -9,12 +9,12 @@ import io.lineal.core.table.TableVersion;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.directory.VersionListing;
 import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.files.FileTable;
 import io.lineal.table.files.ReadableSample;
 import io.lineal.table.files.StoredListing;
 import io.lineal.table.files.TableListing;
+import io.lineal.table.iceberg.MetadataFiles;
 import io.lineal.table.location.SharedLoads;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.scan.TableResolver;
@@ -117,8 +117,8 @@ final class PlainTables {
       return null;
     }
     if (isDirectory
-        && files.findFiles(VersionListing.HINT_NAME).stream()
-            .anyMatch(file -> file.relativePath().equals("metadata/" + VersionListing.HINT_NAME))) {
+        && files.findFiles(MetadataFiles.HINT_NAME).stream()
+            .anyMatch(file -> file.relativePath().equals("metadata/" + MetadataFiles.HINT_NAME))) {
       // A delayed request has written it after DROP TABLE.
       return null;
     }

@@ -6,8 +6,6 @@ import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.core.table.TableAlteration;
 import io.lineal.core.table.TableTarget;
-import io.lineal.table.catalog.directory.DroppedTables;
-import io.lineal.table.conflict.ConflictChecker;
 import io.lineal.table.iceberg.DeclaredTypes;
 import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.TableAlterer;
@@ -51,7 +49,7 @@ final class PlannedDefinition {
   private boolean isRenamed;
 
   PlannedDefinition(@Nullable TableMetadata pinned) {
-    isDropped = DroppedTables.isDropped(pinned);
+    isDropped = DefinitionChanges.isDropped(pinned);
     isDropCommitted = isDropped;
     // A scan recognizes a moved table by the location of its metadata file.
     current =
@@ -119,7 +117,7 @@ final class PlannedDefinition {
 
   /** The commit sees only the group's first and last columns, and would report a conflict. */
   private static void checkNotRetypedInSteps(TableMetadata groupBase, TableTarget target) {
-    String path = ConflictChecker.findColumnChangedInBranch(groupBase, target);
+    String path = TableChanges.findColumnChangedInBranch(groupBase, target);
     if (path != null) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
@@ -198,7 +196,7 @@ final class PlannedDefinition {
           false,
           baseStructure,
           null,
-          new PropertyChange(Map.of(DroppedTables.PROPERTY, "true"), List.of()),
+          new PropertyChange(Map.of(DefinitionChange.DROPPED_PROPERTY, "true"), List.of()),
           List.of(),
           List.of(),
           false);

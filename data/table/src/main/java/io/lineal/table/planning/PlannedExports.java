@@ -13,14 +13,15 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.export.ExportDirectory;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;
+import io.lineal.table.iceberg.WritePlanner;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.location.TableLocations;
-import io.lineal.table.write.WritePlanner;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -129,7 +130,7 @@ final class PlannedExports implements Metastore.Exports {
     }
     exportUris.add(uri);
     String location = destination.getStagingUri();
-    DirectoryCatalog catalog = new DirectoryCatalog(store, location);
+    CatalogTable catalog = CatalogRegistry.openTable(store, location);
     PinnedTables.PinnedTable table = pinnedTables.pinUncheckedTable(catalog);
     TableMetadata metadata = table.metadata;
     if (metadata != null && Relocation.create(metadata).isCopy()) {

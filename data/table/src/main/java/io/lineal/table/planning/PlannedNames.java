@@ -4,8 +4,8 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Metastore;
+import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
-import io.lineal.table.catalog.Warehouse;
 import io.lineal.table.location.TableSuffix;
 import io.lineal.table.scan.TableResolver;
 import java.util.ArrayList;
@@ -66,7 +66,7 @@ final class PlannedNames implements Metastore.Names {
 
   @Override
   public List<String> getDefaultNamespace() {
-    Warehouse warehouse = resolver.findWarehouse();
+    CatalogClient warehouse = resolver.findWarehouse();
     return warehouse == null ? List.of() : warehouse.getDefaultNamespace();
   }
 
@@ -266,14 +266,12 @@ final class PlannedNames implements Metastore.Names {
    * Spark's own catalog keeps the namespace {@code default} directly in the warehouse directory.
    */
   private boolean isRootAlias(String level) {
-    Warehouse warehouse = resolver.findWarehouse();
+    CatalogClient warehouse = resolver.findWarehouse();
     return level.equalsIgnoreCase(DEFAULT_NAMESPACE)
         && getDefaultNamespace().isEmpty()
         && (warehouse == null
-            || warehouse
-                    .getClient()
-                    .loadNamespace(
-                        CatalogNames.createNamespace(warehouse.resolveNamespace(List.of(level))))
+            || warehouse.loadNamespace(
+                    CatalogNames.createNamespace(warehouse.resolveNamespace(List.of(level))))
                 == null);
   }
 

@@ -6,7 +6,7 @@ import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.PropertyChange;
-import io.lineal.table.catalog.CatalogClient;
+import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.scan.TableResolver;
 import java.util.ArrayList;
@@ -54,11 +54,7 @@ final class PlannedNamespaces implements Metastore.Namespaces {
   @Override
   public List<String> listNamespaces(List<String> levels) {
     Set<String> names =
-        new TreeSet<>(
-            resolver
-                .getWarehouse()
-                .getClient()
-                .listNamespaces(CatalogNames.createNamespace(levels)));
+        new TreeSet<>(resolver.getWarehouse().listNamespaces(CatalogNames.createNamespace(levels)));
     for (Entry entry : entries.values()) {
       if (PlannedNames.isChild(entry.levels(), levels)) {
         var _ =
@@ -187,10 +183,7 @@ final class PlannedNamespaces implements Metastore.Namespaces {
   }
 
   private boolean isImplicit() {
-    return resolver
-        .getWarehouse()
-        .getClient()
-        .hasCapability(CatalogClient.Capability.IMPLICIT_NAMESPACES);
+    return resolver.getWarehouse().hasCapability(CatalogCapability.IMPLICIT_NAMESPACES);
   }
 
   private void setProperties(List<String> levels, @Nullable Map<String, String> properties) {
@@ -204,10 +197,7 @@ final class PlannedNamespaces implements Metastore.Namespaces {
         CatalogNames.createKey(levels),
         _ -> {
           Map<String, String> stored =
-              resolver
-                  .getWarehouse()
-                  .getClient()
-                  .loadNamespace(CatalogNames.createNamespace(levels));
+              resolver.getWarehouse().loadNamespace(CatalogNames.createNamespace(levels));
           return new Entry(levels, stored, stored);
         });
   }

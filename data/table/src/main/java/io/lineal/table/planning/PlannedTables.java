@@ -9,9 +9,9 @@ import io.lineal.core.table.TableAlteration;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableDescription;
 import io.lineal.core.table.TableTarget;
+import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
-import io.lineal.table.catalog.Warehouse;
 import io.lineal.table.iceberg.TableChanges;
 import io.lineal.table.iceberg.TableDescriber;
 import io.lineal.table.location.TableLocations;
@@ -65,12 +65,12 @@ final class PlannedTables implements Metastore.Tables {
 
   @Override
   public List<String> listTables(List<String> levels) {
-    Warehouse warehouse = resolver.findWarehouse();
+    CatalogClient warehouse = resolver.findWarehouse();
     Set<String> tableNames =
         new TreeSet<>(
             warehouse == null
                 ? List.of()
-                : warehouse.getClient().listTables(CatalogNames.createNamespace(levels)));
+                : warehouse.listTables(CatalogNames.createNamespace(levels)));
     tableNames.removeIf(name -> names.isRenamed(PlannedNames.appendPart(levels, name)));
     Set<String> addedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     for (String name :
@@ -121,7 +121,6 @@ final class PlannedTables implements Metastore.Tables {
           isRenamed
               ? resolver
                   .getWarehouse()
-                  .getClient()
                   .openTable(CatalogNames.createIdentifier(names.qualifyName(name)))
                   .getAddress()
               : target.getAddress();
@@ -133,10 +132,7 @@ final class PlannedTables implements Metastore.Tables {
   public void renameTable(String name, List<String> levels, String newName) {
     catalog.checkWritable("table " + name);
     if (resolver.isDeclared(name)
-        || !resolver
-            .getWarehouse()
-            .getClient()
-            .hasCapability(CatalogClient.Capability.RENAME_TABLES)) {
+        || !resolver.getWarehouse().hasCapability(CatalogCapability.RENAME_TABLES)) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
           "RENAME TO needs a table of a REST warehouse; as in Iceberg's hadoop catalog, the name of %s is its location"
@@ -153,8 +149,7 @@ final class PlannedTables implements Metastore.Tables {
     }
     List<String> source =
         CatalogNames.listParts(
-            new CatalogNames(resolver.getWarehouse().getClient())
-                .findTable(names.qualifyName(name)));
+            new CatalogNames(resolver.getWarehouse()).findTable(names.qualifyName(name)));
     TableBase base = getPinnedTable(name).describeBase();
     changes.add(
         new CatalogChange.RenameTable(

@@ -9,10 +9,10 @@ import io.lineal.core.table.ViewAccess;
 import io.lineal.core.table.ViewDefinition;
 import io.lineal.core.table.ViewRead;
 import io.lineal.core.table.ViewWrite;
+import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.IcebergViews;
-import io.lineal.table.catalog.Warehouse;
 import io.lineal.table.iceberg.IcebergColumns;
 import io.lineal.table.scan.TableResolver;
 import java.util.ArrayList;
@@ -101,7 +101,7 @@ final class PlannedViews implements Metastore.Views {
 
   PinnedViews describePinnedViews() {
     return new PinnedViews(
-        Map.copyOf(readVersions), name -> resolver.getWarehouse().getClient().loadView(name));
+        Map.copyOf(readVersions), name -> resolver.getWarehouse().loadView(name));
   }
 
   @Override
@@ -122,10 +122,7 @@ final class PlannedViews implements Metastore.Views {
   }
 
   private @Nullable String findAnnouncementRoot(Entry entry) {
-    return resolver
-        .getWarehouse()
-        .getClient()
-        .findAnnouncementRoot(Objects.requireNonNull(entry.stored()));
+    return resolver.getWarehouse().findAnnouncementRoot(Objects.requireNonNull(entry.stored()));
   }
 
   @Override
@@ -135,12 +132,12 @@ final class PlannedViews implements Metastore.Views {
 
   @Override
   public List<String> listViews(List<String> levels) {
-    Warehouse warehouse = resolver.findWarehouse();
+    CatalogClient warehouse = resolver.findWarehouse();
     Set<String> viewNames =
         new TreeSet<>(
             warehouse == null
                 ? List.of()
-                : warehouse.getClient().listViews(CatalogNames.createNamespace(levels)));
+                : warehouse.listViews(CatalogNames.createNamespace(levels)));
     for (Entry entry : entriesByKey.values()) {
       if (PlannedNames.isChild(entry.identifier(), levels)) {
         var _ =
@@ -159,6 +156,12 @@ final class PlannedViews implements Metastore.Views {
     names.qualifyName(name).forEach(CatalogNames::checkName);
     Entry entry = getEntry(names.qualifyName(name));
     if (definition != null) {
+      if (!resolver.getWarehouse().hasCapability(CatalogCapability.VIEWS)) {
+        throw new LinealException(
+            ErrorCode.SQL_UNSUPPORTED,
+            "Cannot create view %s: the catalog cannot store views; use a temporary view"
+                .formatted(name));
+      }
       namespaces.addMember(entry.identifier());
       // Refuses the types that Iceberg lacks.
       var _ = IcebergColumns.createSchema(definition.columns());
@@ -204,14 +207,12 @@ final class PlannedViews implements Metastore.Views {
   private <T> T readIfRouted(List<String> levels, Supplier<T> reader, T fallback) {
     return resolver
         .getWarehouse()
-        .getClient()
         .readViewsIfRouted(CatalogNames.createNamespace(levels), reader, fallback);
   }
 
   /** Throws if a view would have the name of a new table at that table's commit. */
   void checkNewTable(String name) {
-    boolean hasUniqueNames =
-        resolver.getWarehouse().getClient().hasCapability(CatalogClient.Capability.UNIQUE_NAMES);
+    boolean hasUniqueNames = resolver.getWarehouse().hasCapability(CatalogCapability.UNIQUE_NAMES);
     List<String> identifier = names.qualifyName(name);
     Entry entry =
         hasUniqueNames
@@ -340,16 +341,12 @@ final class PlannedViews implements Metastore.Views {
   }
 
   private Entry loadEntry(List<String> parts) {
-    Warehouse warehouse = resolver.getWarehouse();
+    CatalogClient warehouse = resolver.getWarehouse();
     Namespace namespace =
         CatalogNames.createNamespace(
             warehouse.resolveNamespace(parts.subList(0, parts.size() - 1)));
-    TableIdentifier identifier =
-        new CatalogNames(warehouse.getClient()).findView(namespace, parts.getLast());
+    TableIdentifier identifier = new CatalogNames(warehouse).findView(namespace, parts.getLast());
     return new Entry(
-        CatalogNames.listParts(identifier),
-        warehouse.getClient().loadView(identifier),
-        false,
-        null);
+        CatalogNames.listParts(identifier), warehouse.loadView(identifier), false, null);
   }
 }

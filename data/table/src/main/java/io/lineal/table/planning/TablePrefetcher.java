@@ -3,10 +3,9 @@ package io.lineal.table.planning;
 import io.lineal.core.task.Cancellation;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.directory.DirectoryWarehouse;
-import io.lineal.table.catalog.directory.RecentVersions;
+import io.lineal.table.catalog.CatalogClient;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.scan.TableResolver;
@@ -51,29 +50,28 @@ record TablePrefetcher(
         .limit(MAX_TABLE_COUNT)
         .forEach(name -> startLoad(name, resolver.getDefinition(name)));
     List<String> otherNames = names.stream().filter(name -> !resolver.isDeclared(name)).toList();
-    if (resolver.findWarehouse() instanceof DirectoryWarehouse warehouse
-        && Uris.isRemote(warehouse.getUri())) {
+    CatalogClient warehouse = resolver.findWarehouse();
+    if (warehouse != null && Uris.isRemote(warehouse.getUri())) {
       // A table that this process knows need not wait for the listing of the warehouse.
       otherNames.stream()
-          .map(name -> Uris.resolveUri(warehouse.getUri(), name.replace('.', '/')))
-          .filter(uri -> RecentVersions.findVersion(uri) != null)
+          .flatMap(name -> warehouse.findRecentTable(name).stream())
           .limit(MAX_TABLE_COUNT)
           .forEach(uri -> startTask(() -> loadIcebergTable(uri)));
       startTask(
           () ->
               otherNames.stream()
-                  .flatMap(name -> warehouse.findExistingTable(name).stream())
+                  .flatMap(name -> warehouse.findListedTable(name).stream())
                   .limit(MAX_TABLE_COUNT)
                   .forEach(uri -> startTask(() -> loadIcebergTable(uri))));
     }
   }
 
   private void startLoad(String name, TableDefinition definition) {
-    if (TableDefinition.isCatalogUrl(definition.path())
+    if (CatalogRegistry.isCatalogUrl(definition.path())
         || !definition.getUris().stream().allMatch(Uris::isRemote)) {
       return;
     }
-    MetadataCatalog catalog = resolver.findCatalog(name, definition);
+    CatalogTable catalog = resolver.findCatalog(name, definition);
     startTask(
         () -> {
           if (catalog == null || !loadIcebergTable(catalog.getAddress())) {
@@ -87,7 +85,7 @@ record TablePrefetcher(
     return pinnedTables.loadMetadata(
             uri,
             () -> {
-              TableMetadata metadata = new DirectoryCatalog(store, uri).loadMetadata();
+              TableMetadata metadata = CatalogRegistry.openTable(store, uri).loadMetadata();
               if (metadata != null) {
                 runOptionalTask(
                     () ->

@@ -5,8 +5,8 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableUris;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.directory.DirectoryWarehouse;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.location.TableDefinition;
@@ -34,9 +34,9 @@ final class TargetLocator {
   /** Unless {@code canLocate}, the plan is only explained or replaced, and has a placeholder. */
   TableUris locateTarget(
       String name, PinnedTable table, Map<String, String> newProperties, boolean canLocate) {
-    MetadataCatalog catalog = resolver.getCatalog(name);
+    CatalogTable catalog = resolver.getCatalog(name);
     TableMetadata pinned = table.metadata;
-    // A REST catalog can choose another location at each request for a new table.
+    // A catalog service can choose another location at each request for a new table.
     if (table.givenLocation == null) {
       table.givenLocation =
           canLocate
@@ -55,8 +55,8 @@ final class TargetLocator {
           "is a copy of %s, whose files its metadata names, so it is read-only; move it to that location, or write its rows to a new table"
               .formatted(pinned.location()));
     }
-    boolean isRest = TableDefinition.isCatalogUrl(catalog.getAddress());
-    if (!isRest && table.writtenName == null) {
+
+    if (catalog.findCatalogUrl() == null && table.writtenName == null) {
       checkNotNested(name, location, pinned == null);
     }
     TableDefinition.checkAbsoluteLocation(
@@ -74,7 +74,7 @@ final class TargetLocator {
     return new TableUris(
         location,
         new Relocation(givenLocation + "/", location + "/").resolveUri(dataLocation),
-        isRest ? catalog.getAddress() : null,
+        catalog.findCatalogUrl(),
         pinned == null ? resolver.findWarehouse(name) : null);
   }
 
@@ -83,7 +83,7 @@ final class TargetLocator {
     String uri = TableLocations.resolveLinks(location);
     // A new table refuses any other entry in its directory.
     String otherUri =
-        (isNew && DirectoryWarehouse.isIcebergTable(store, uri + "/metadata"))
+        (isNew && CatalogRegistry.openTable(store, uri + "/metadata").exists())
             ? uri + "/metadata"
             : null;
     for (String candidate : createdUris) {

@@ -15,10 +15,11 @@ import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.rest.RestCatalog;
+import io.lineal.table.catalog.CatalogTable;
+import io.lineal.table.catalog.TableDefinitions;
 import io.lineal.table.files.ExcludedColumns;
 import io.lineal.table.iceberg.TableChanges;
+import io.lineal.table.iceberg.WritePlanner;
 import io.lineal.table.location.LocationChecks;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.location.TableSuffix;
@@ -27,7 +28,6 @@ import io.lineal.table.scan.IcebergTable;
 import io.lineal.table.scan.MetadataTable;
 import io.lineal.table.scan.PinnedSnapshot;
 import io.lineal.table.scan.TableResolver;
-import io.lineal.table.write.WritePlanner;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -93,7 +93,7 @@ public final class WarehouseCatalog implements Catalog {
       LocationChecks checks) {
     this.checks = checks;
     this.pinnedTables = new PinnedTables(checks.entryCheck());
-    TableDefinition.checkAbsolute(definitions.values(), warehouse);
+    TableDefinitions.checkAbsolute(definitions.values(), warehouse);
     this.store = store;
     this.resolver = new TableResolver(store, definitions, warehouse);
     this.locator = new TargetLocator(store, resolver);
@@ -142,7 +142,7 @@ public final class WarehouseCatalog implements Catalog {
     if (metadataType == null) {
       return findVersion(name, suffix.tableName(), suffix.version());
     }
-    MetadataCatalog catalog = resolver.getCatalog(suffix.tableName());
+    CatalogTable catalog = resolver.getCatalog(suffix.tableName());
     PinnedTable pinned = pinnedTables.pinTable(catalog);
     checkUnwritten(name, pinned);
     pinned.readNames.add(name.toLowerCase(Locale.ROOT));
@@ -156,7 +156,7 @@ public final class WarehouseCatalog implements Catalog {
                 name,
                 Objects.requireNonNull(pinned.metadata),
                 metadataType,
-                findCatalogUrl(catalog)));
+                catalog.findCatalogUrl()));
   }
 
   /** Returns null unless {@code name} is an Iceberg table's name and a suffix. */
@@ -185,7 +185,7 @@ public final class WarehouseCatalog implements Catalog {
 
   private @Nullable PinnedTable pinName(String name) {
     TableDefinition definition = resolver.findDefinition(name);
-    MetadataCatalog catalog = definition == null ? null : resolver.findCatalog(name, definition);
+    CatalogTable catalog = definition == null ? null : resolver.findCatalog(name, definition);
     return catalog == null ? null : pinnedTables.pinTable(catalog);
   }
 
@@ -208,7 +208,7 @@ public final class WarehouseCatalog implements Catalog {
     if (definition == null) {
       return null;
     }
-    MetadataCatalog catalog = resolver.findCatalog(name, definition);
+    CatalogTable catalog = resolver.findCatalog(name, definition);
     PinnedTable pinned = catalog == null ? null : pinnedTables.pinTable(catalog);
     if (pinned != null) {
       if (pinned.planned.isDropped()) {
@@ -255,7 +255,7 @@ public final class WarehouseCatalog implements Catalog {
     }
   }
 
-  /** Returns the directories of the pinned tables of REST catalogs. */
+  /** Returns the directories of the pinned tables of catalog services. */
   public List<String> listCatalogLocations() {
     return pinnedTables.listCatalogLocations();
   }
@@ -266,7 +266,7 @@ public final class WarehouseCatalog implements Catalog {
 
   @Override
   public String declareTable(String definition) {
-    TableDefinition.checkAbsolute(List.of(definition), null);
+    TableDefinitions.checkAbsolute(List.of(definition), null);
     checks.definitionCheck().accept(definition);
     return resolver.declareTable(TableDefinition.parseDefinition(definition));
   }
@@ -384,7 +384,7 @@ public final class WarehouseCatalog implements Catalog {
           ErrorCode.SQL_UNSUPPORTED,
           "Table %s is a tag, version or metadata table, which cannot be written".formatted(name));
     }
-    MetadataCatalog catalog = resolver.getCatalog(name);
+    CatalogTable catalog = resolver.getCatalog(name);
     Map<String, String> options = checkIcebergOptions(name, resolver.getDefinition(name));
     if (options.containsKey("snapshot")) {
       throw new LinealException(
@@ -422,11 +422,11 @@ public final class WarehouseCatalog implements Catalog {
   private @Nullable Table openTable(
       String name,
       TableDefinition definition,
-      @Nullable MetadataCatalog catalog,
+      @Nullable CatalogTable catalog,
       @Nullable TableVersion version) {
     PlannedDefinition planned = catalog == null ? null : pinnedTables.pinTable(catalog).planned;
     TableMetadata metadata = planned == null ? null : planned.findReadable();
-    if (planned != null && metadata != null) {
+    if (catalog != null && planned != null && metadata != null) {
       checkIcebergOptions(name, definition);
       Long snapshotId = definition.findSnapshotId();
       PinnedSnapshot snapshot =
@@ -442,17 +442,13 @@ public final class WarehouseCatalog implements Catalog {
           metadata,
           snapshot,
           ExcludedColumns.findFieldIds(name, definition, snapshot.schema(), metadata.schema()),
-          findCatalogUrl(catalog));
+          catalog.findCatalogUrl());
     }
-    if (catalog instanceof RestCatalog) {
+    if (catalog != null && catalog.findCatalogUrl() != null) {
       return null;
     }
     exports.addUses(definition.getUris());
     return plainTables.openTable(name, definition, catalog != null, version);
-  }
-
-  private static @Nullable String findCatalogUrl(@Nullable MetadataCatalog catalog) {
-    return catalog instanceof RestCatalog rest ? rest.getAddress() : null;
   }
 
   private static Map<String, String> checkIcebergOptions(String name, TableDefinition definition) {

@@ -100,7 +100,6 @@ public final class WarehouseMetastore implements Metastore {
     try {
       resolver
           .getWarehouse()
-          .getClient()
           .createNamespace(
               CatalogNames.createNamespace(creation.levels()),
               creation.properties(),

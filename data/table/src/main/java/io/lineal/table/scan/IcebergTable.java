@@ -15,7 +15,7 @@ import io.lineal.format.FileSample;
 import io.lineal.format.schema.Samples;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.rest.VendedCredentials;
+import io.lineal.table.catalog.TableCredentials;
 import io.lineal.table.files.ReadableSample;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
@@ -101,7 +101,7 @@ public final class IcebergTable implements Catalog.Table {
     this.schema = IcebergSchemas.convertSchema(name, visibleSchema);
     this.fieldIds = IcebergSchemas.getFieldIds(visibleSchema);
     this.scanOptions =
-        VendedCredentials.addScanOptions(
+        TableCredentials.addScanOptions(
             createScanOptions(metadata, visibleSchema, catalogUrl), metadata);
     this.manifests = new Manifests(store, metadata, fullSchema, true);
     this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);

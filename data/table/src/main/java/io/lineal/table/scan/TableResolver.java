@@ -3,20 +3,12 @@ package io.lineal.table.scan;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store;
-import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.PendingCreations;
-import io.lineal.table.catalog.Warehouse;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.directory.DirectoryWarehouse;
-import io.lineal.table.catalog.rest.RestCatalogClient;
-import io.lineal.table.catalog.rest.RestWarehouse;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.location.Globs;
 import io.lineal.table.location.TableDefinition;
-import io.lineal.table.location.TableLocations;
-import io.lineal.transaction.CommitBlockedException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +30,15 @@ public final class TableResolver {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<TableDefinition, String> generatedNames = new HashMap<>();
   private final Set<String> checkedSpellings = new HashSet<>();
-  private final Map<String, MetadataCatalog> restCatalogs =
+  private final Map<String, CatalogTable> serviceTables =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-  private final @Nullable Warehouse warehouse;
+  private final @Nullable CatalogClient warehouse;
 
   /** {@code definitions} maps NAME to PATH[?options]. */
   public TableResolver(Store store, Map<String, String> definitions, @Nullable String warehouse) {
     this.store = store;
-    this.warehouse = warehouse == null ? null : Warehouse.open(store, warehouse);
+    this.warehouse = warehouse == null ? null : CatalogRegistry.openCatalog(store, warehouse);
     definitions.forEach(
         (name, text) -> {
           if (this.definitions.put(name, TableDefinition.parseDefinition(text)) != null) {
@@ -85,54 +76,16 @@ public final class TableResolver {
     return isDeclared(name) || warehouse == null ? null : warehouse.getUri();
   }
 
-  public @Nullable Warehouse findWarehouse() {
+  public @Nullable CatalogClient findWarehouse() {
     return warehouse;
   }
 
-  public Warehouse getWarehouse() {
+  public CatalogClient getWarehouse() {
     if (warehouse == null) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT, "The statement needs a catalog; pass --warehouse");
     }
     return warehouse;
-  }
-
-  /**
-   * Returns the address of a warehouse table or namespace that has the name of the new table at
-   * {@code address} in another letter case, or of a table with the name of one of its namespaces.
-   *
-   * @param includesPending whether a directory counts whose first commit is being published
-   */
-  public @Nullable String findClashingTable(String name, String address, boolean includesPending) {
-    if (!(warehouse instanceof DirectoryWarehouse directory)) {
-      try {
-        MetadataCatalog catalog = getCatalog(name);
-        return catalog.getAddress().equals(address) || catalog.loadMetadata() == null
-            ? null
-            : catalog.getAddress();
-      } catch (LinealException e) {
-        throw CommitBlockedException.translateReadFailure(e);
-      }
-    }
-    List<String> uris = List.of(directory.getUri());
-    for (String uri :
-        Stream.concat(
-                DirectoryWarehouse.listNamespaceUris(directory.getUri(), address).stream(),
-                Stream.of(address))
-            .toList()) {
-      uris =
-          uris.stream()
-              .flatMap(parent -> directory.findChildren(parent, Uris.getFileName(uri)))
-              .toList();
-      for (String other : uris) {
-        if (!other.equals(address)
-            && !TableLocations.isSameDirectory(other, address)
-            && containsTable(other, uri.equals(address), includesPending)) {
-          return other;
-        }
-      }
-    }
-    return null;
   }
 
   /** Returns the stored name of the warehouse's view that has {@code name} in any letter case. */
@@ -141,7 +94,7 @@ public final class TableResolver {
     if (parts.contains("")) {
       return null;
     }
-    CatalogClient client = getWarehouse().getClient();
+    CatalogClient client = getWarehouse();
     TableIdentifier identifier =
         new CatalogNames(client)
             .findView(
@@ -151,14 +104,6 @@ public final class TableResolver {
     return client.loadView(identifier) == null
         ? null
         : String.join(".", CatalogNames.listParts(identifier));
-  }
-
-  private boolean containsTable(String uri, boolean isRecursive, boolean includesPending) {
-    return DirectoryWarehouse.isIcebergTable(store, uri)
-        || (includesPending && PendingCreations.isPending(store, uri))
-        || (isRecursive
-            && store.listDirectory(uri).directoryUris().stream()
-                .anyMatch(child -> containsTable(child, true, includesPending)));
   }
 
   /** Returns whether a table has this very name, whose last part is then no {@code TableSuffix}. */
@@ -187,10 +132,10 @@ public final class TableResolver {
   private void checkSameTable(String name, TableDefinition first, TableDefinition second) {
     String firstAddress = first.path();
     String secondAddress = second.path();
-    if (TableDefinition.isCatalogUrl(firstAddress)) {
-      MetadataCatalog firstCatalog =
-          restCatalogs.computeIfAbsent(name, _ -> connectToTable(name, first));
-      MetadataCatalog secondCatalog = connectToTable(name, second);
+    if (CatalogRegistry.isCatalogUrl(firstAddress)) {
+      CatalogTable firstCatalog =
+          serviceTables.computeIfAbsent(name, _ -> connectToTable(name, first));
+      CatalogTable secondCatalog = connectToTable(name, second);
       // The catalog may ignore letter case itself.
       if (Objects.equals(findUuid(firstCatalog), findUuid(secondCatalog))) {
         return;
@@ -206,7 +151,7 @@ public final class TableResolver {
     }
   }
 
-  private static @Nullable String findUuid(MetadataCatalog catalog) {
+  private static @Nullable String findUuid(CatalogTable catalog) {
     TableMetadata metadata = catalog.loadMetadata();
     return metadata == null ? null : metadata.uuid();
   }
@@ -225,33 +170,32 @@ public final class TableResolver {
   }
 
   /** Returns null for a glob or a list, which cannot be an Iceberg table. */
-  public @Nullable MetadataCatalog findCatalog(String name, TableDefinition definition) {
-    if (TableDefinition.isCatalogUrl(definition.path())) {
-      return restCatalogs.computeIfAbsent(name, _ -> connectToTable(name, definition));
+  public @Nullable CatalogTable findCatalog(String name, TableDefinition definition) {
+    if (CatalogRegistry.isCatalogUrl(definition.path())) {
+      return serviceTables.computeIfAbsent(name, _ -> connectToTable(name, definition));
     }
     List<String> uris = definition.getUris();
     return uris.size() > 1 || Globs.hasWildcard(uris.getFirst())
         ? null
-        : new DirectoryCatalog(store, Globs.unescapeText(uris.getFirst()));
+        : CatalogRegistry.openTable(store, Globs.unescapeText(uris.getFirst()));
   }
 
   /** The option {@code table} of a definition is exact, so that it can select any table. */
-  private MetadataCatalog connectToTable(String name, TableDefinition definition) {
+  private CatalogTable connectToTable(String name, TableDefinition definition) {
     Map<String, String> options = definition.options();
     CatalogClient client =
         isDeclared(name)
-            ? new RestCatalogClient(definition.path(), options.get("warehouse"))
-            : getWarehouse().getClient();
-    return RestWarehouse.openTable(
-        client,
-        options.getOrDefault("table", name),
-        isDeclared(name) && options.containsKey("table"));
+            ? CatalogRegistry.openCatalog(store, definition.formatCatalogUri())
+            : getWarehouse();
+    return new CatalogNames(client)
+        .openTable(
+            options.getOrDefault("table", name), isDeclared(name) && options.containsKey("table"));
   }
 
   /** Returns the catalog of a table that is written or maintained. */
-  public MetadataCatalog getCatalog(String name) {
+  public CatalogTable getCatalog(String name) {
     TableDefinition definition = getDefinition(name);
-    MetadataCatalog catalog = findCatalog(name, definition);
+    CatalogTable catalog = findCatalog(name, definition);
     if (catalog == null) {
       throw new LinealException(
           ErrorCode.TABLE_UNSUPPORTED,

@@ -16,6 +16,7 @@ import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.OutputManifests;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +115,6 @@ public record ConsistencyRecord(
     }
   }
 
-  public static final String JOB_ID_PROPERTY = "lineal.job-id";
   public static final String ROW_COUNT_PROPERTY = "lineal.row-count";
   public static final String URI_PROPERTY = "lineal.record-uri";
   public static final String COPY_URI_PROPERTY = "lineal.record-copy-uri";
@@ -188,7 +188,7 @@ public record ConsistencyRecord(
   /** Returns the properties of the stored record for the snapshot summary. */
   Map<String, String> createSummary(String uri, byte[] content) {
     return Map.of(
-        JOB_ID_PROPERTY,
+        MarkerProperties.JOB_ID_PROPERTY,
         jobId,
         URI_PROPERTY,
         uri,

@@ -5,10 +5,10 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.conflict.ConflictChecker;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.TableChanges;
 import io.lineal.table.scan.DeleteIndex;
+import io.lineal.transaction.TransactionErrors;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,7 +60,7 @@ public final class FileRewrite {
 
   /**
    * Removes the files in {@link #overwrite}, once for each version of the table. Except for a
-   * compaction, {@link ConflictChecker} has ruled out new deletes for them.
+   * compaction, {@code ConflictChecker} has ruled out new deletes for them.
    */
   public void removeFiles(TableMetadata table) {
     Manifests manifests = new Manifests(store, table);
@@ -87,7 +87,7 @@ public final class FileRewrite {
       }
     }
     if (liveUris.size() < uris.size()) {
-      throw ConflictChecker.createConflictException(
+      throw TransactionErrors.createConflictError(
           target, "another write has removed a file that this one rewrites");
     }
     if (target.mode() == TableTarget.WriteMode.COMPACT) {
@@ -152,7 +152,7 @@ public final class FileRewrite {
                     manifests,
                     TableChanges.findLatestSnapshot(table, target),
                     files))) {
-      throw ConflictChecker.createConflictException(
+      throw TransactionErrors.createConflictError(
           target, "another write has changed the deletes of a file that this one rewrites");
     }
   }

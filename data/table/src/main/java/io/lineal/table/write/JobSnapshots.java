@@ -5,8 +5,9 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.MarkerProperties;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class JobSnapshots {
 
   /** Returns whether the table has a snapshot of the job, or may have expired one. */
   public static boolean mayHaveCommit(Store store, String jobId, TableTarget target) {
-    TableMetadata table = MetadataCatalog.openForTarget(store, target).loadMetadata();
+    TableMetadata table = CatalogRegistry.openTable(store, target).loadMetadata();
     if (table == null) {
       return false;
     }
@@ -79,7 +80,7 @@ public final class JobSnapshots {
 
   static boolean isOfJob(Snapshot snapshot, String jobId) {
     return snapshot.summary() != null
-        && jobId.equals(snapshot.summary().get(ConsistencyRecord.JOB_ID_PROPERTY));
+        && jobId.equals(snapshot.summary().get(MarkerProperties.JOB_ID_PROPERTY));
   }
 
   /** Returns the snapshots after the job's submit that have not expired. */

@@ -9,16 +9,12 @@ import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
-import io.lineal.table.catalog.rest.RestCreation;
-import io.lineal.table.commit.CommitOperations;
-import io.lineal.table.commit.SnapshotBuilder;
-import io.lineal.table.commit.StagingState;
-import io.lineal.table.conflict.ConflictChecker;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
+import io.lineal.table.catalog.TableCreation;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.TableChanges;
-import io.lineal.table.scan.TableResolver;
+import io.lineal.transaction.TransactionErrors;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,20 +27,24 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
-/** Stages one snapshot in the job's own metadata directory. */
+/**
+ * Stages one snapshot in the job's own metadata directory. The caller must have checked that the
+ * request has no conflict with the base version.
+ */
 public final class SnapshotWriter {
   private final Store store;
   private final CommitRequest request;
   private final StagingState state;
   private final TableTarget target;
   private final String metadataDirectory;
-  private final @Nullable RestCreation creation;
+  private final TableCreation.@Nullable Attempt creation;
 
-  public SnapshotWriter(Store store, CommitRequest request, @Nullable RestCreation creation) {
-    this(new StagingState(store, request), creation);
+  /** For a trial whose result is not committed. */
+  public SnapshotWriter(Store store, CommitRequest request) {
+    this(new StagingState(store, request, () -> {}), null);
   }
 
-  public SnapshotWriter(StagingState state, @Nullable RestCreation creation) {
+  public SnapshotWriter(StagingState state, TableCreation.@Nullable Attempt creation) {
     this.creation = creation;
     this.state = state;
     this.store = state.store;
@@ -57,7 +57,7 @@ public final class SnapshotWriter {
   public record Change(TableCommit commit, TableMetadata table) {}
 
   /** Like {@link #writeSnapshot}, for a change without a write. */
-  public Change changeDefinition(MetadataCatalog catalog, @Nullable TableMetadata base) {
+  public Change changeDefinition(CatalogTable catalog, @Nullable TableMetadata base) {
     checkPreconditions(catalog, base);
     CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
     TableMetadata table = operations.finishTable(stageNewTable(operations.prepareTable()));
@@ -77,9 +77,7 @@ public final class SnapshotWriter {
 
   /** Returns the version after {@code base}, the current metadata of {@code catalog}. */
   public Change writeSnapshot(
-      MetadataCatalog catalog,
-      @Nullable TableMetadata base,
-      Map<String, String> transactionSummary) {
+      CatalogTable catalog, @Nullable TableMetadata base, Map<String, String> transactionSummary) {
     checkPreconditions(catalog, base);
     long snapshotId =
         request.files().manifests().isEmpty()
@@ -87,7 +85,7 @@ public final class SnapshotWriter {
             : request.files().manifests().getFirst().snapshotId();
     if (base != null && base.snapshot(snapshotId) != null) {
       // The transaction is then decided, and reports its outcome instead.
-      throw ConflictChecker.createConflictException(
+      throw TransactionErrors.createConflictError(
           target, "it has the job's snapshot %d already".formatted(snapshotId));
     }
     CommitOperations operations = new CommitOperations(store, target, base, metadataDirectory);
@@ -144,8 +142,8 @@ public final class SnapshotWriter {
     return creation == null ? table : creation.stageTable(table);
   }
 
-  private void checkPreconditions(MetadataCatalog catalog, @Nullable TableMetadata base) {
-    ConflictChecker.checkConflicts(store, base, request);
+  private void checkPreconditions(CatalogTable catalog, @Nullable TableMetadata base) {
+
     if (base == null) {
       checkNewTable(catalog);
     }
@@ -153,17 +151,17 @@ public final class SnapshotWriter {
   }
 
   /** Repeats the checks of the table's name and directory that planning made. */
-  private void checkNewTable(MetadataCatalog catalog) {
+  private void checkNewTable(CatalogTable catalog) {
     String other =
         target.warehouse() == null
             ? null
-            : new TableResolver(store, Map.of(), target.warehouse())
+            : CatalogRegistry.openCatalog(store, target.warehouse())
                 .findClashingTable(target.name(), catalog.getAddress(), false);
     if (other != null) {
-      throw ConflictChecker.createConflictException(
+      throw TransactionErrors.createConflictError(
           target, "the table %s has its name, or that of its namespace".formatted(other));
     }
-    if (catalog instanceof DirectoryCatalog && !hasOwnDataDirectory()) {
+    if (catalog.findCatalogUrl() == null && !hasOwnDataDirectory()) {
       catalog.resolveWriteLocation(null);
     }
   }
@@ -174,9 +172,9 @@ public final class SnapshotWriter {
         && !target.dataLocation().equals(target.location() + "/data");
   }
 
-  private void putRecord(MetadataCatalog catalog, String uri, byte[] content) {
+  private void putRecord(CatalogTable catalog, String uri, byte[] content) {
     store.putObject(uri, List.of(ByteBuffer.wrap(content)));
-    if (catalog instanceof DirectoryCatalog) {
+    if (catalog.findCatalogUrl() == null) {
       // The commit keeps this object. A delayed duplicate would recreate a deleted probe.
       ConditionalWrites.verifyRefusal(store, uri, content);
     }
@@ -186,15 +184,16 @@ public final class SnapshotWriter {
    * The attempts to publish a snapshot share its id, so each has a record of its own. That tests
    * put-if-absent, and so must be on the commit's server.
    */
-  private String chooseRecordUri(MetadataCatalog catalog, @Nullable TableMetadata base) {
+  private String chooseRecordUri(CatalogTable catalog, @Nullable TableMetadata base) {
     long firstId = StagingOperations.createRandomId();
     IntFunction<String> formatUri =
         index -> ConsistencyRecord.formatUri(metadataDirectory, firstId + index);
+    String commitUri = catalog.findCommitUri(base);
     return formatUri.apply(
-        catalog instanceof DirectoryCatalog directory
-            ? ObjectPlacement.selectIndex(
-                store, store.locateObject(directory.getCommitUri(base)).getServerIndex(), formatUri)
-            : 0);
+        commitUri == null
+            ? 0
+            : ObjectPlacement.selectIndex(
+                store, store.locateObject(commitUri).getServerIndex(), formatUri));
   }
 
   private List<String> listOwnMetadataUris(TableMetadata table, Snapshot snapshot) {

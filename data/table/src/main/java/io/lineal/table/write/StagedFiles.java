@@ -8,9 +8,8 @@ import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
-import io.lineal.table.conflict.ConflictChecker;
-import io.lineal.table.export.ExportPaths;
 import io.lineal.table.iceberg.OutputManifests;
+import io.lineal.transaction.TransactionErrors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +57,6 @@ public final class StagedFiles {
     } else {
       checkListing(store, target, prefix, sizesByName);
     }
-    ExportPaths.checkPaths(store, request);
   }
 
   /** A later check reads the manifests again, but their checksums replace the decoding. */
@@ -162,7 +160,7 @@ public final class StagedFiles {
   }
 
   private static LinealException createFailure(TableTarget target, String uri, long size) {
-    return ConflictChecker.createConflictException(
+    return TransactionErrors.createConflictError(
         target,
         "its staged file %s of %d bytes is missing, changed or listed twice".formatted(uri, size));
   }
@@ -172,7 +170,7 @@ public final class StagedFiles {
     try {
       return reader.get();
     } catch (ObjectChangedException e) {
-      throw ConflictChecker.createConflictException(target, String.valueOf(e.getMessage()));
+      throw TransactionErrors.createConflictError(target, String.valueOf(e.getMessage()));
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
+import io.lineal.table.catalog.TableDefinitions;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TableDefinitionTest {
   @Test
   void absoluteDataDirectoryKeepsItsText() {
-    assertThat(TableDefinition.normalizeDefinition("/t?data_directory=/bulk"))
+    assertThat(TableDefinitions.normalizeDefinition("/t?data_directory=/bulk"))
         .isEqualTo("file:///t?data_directory=/bulk");
   }
 
@@ -30,10 +31,10 @@ class TableDefinitionTest {
 
   @Test
   void normalizationIsIdempotent() {
-    String normalized = TableDefinition.normalizeDefinition("a/,./b/*.csv?header=true");
+    String normalized = TableDefinitions.normalizeDefinition("a/,./b/*.csv?header=true");
 
     assertThat(normalized).matches("file:///.*/a,file:///.*/b/\\*\\.csv\\?header=true");
-    assertThat(TableDefinition.normalizeDefinition(normalized)).isEqualTo(normalized);
+    assertThat(TableDefinitions.normalizeDefinition(normalized)).isEqualTo(normalized);
   }
 
   @ParameterizedTest
@@ -43,18 +44,18 @@ class TableDefinitionTest {
         "https://host?table=a.b&data_directory=a%26b%25$1"
       })
   void clientResolvesTheDataDirectory(String text) {
-    String normalized = TableDefinition.normalizeDefinition(text);
+    String normalized = TableDefinitions.normalizeDefinition(text);
 
     assertThat(TableDefinition.parseDefinition(normalized).options())
         .hasSize(2)
         .containsEntry("data_directory", Uris.normalizeUri("a&b%$1"));
-    assertThat(TableDefinition.normalizeDefinition(normalized)).isEqualTo(normalized);
+    assertThat(TableDefinitions.normalizeDefinition(normalized)).isEqualTo(normalized);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"a?x=1&x=2", "a?x=1&y", "a,,b", ""})
   void refusesMalformedDefinitions(String text) {
-    assertThatThrownBy(() -> TableDefinition.normalizeDefinition(text))
+    assertThatThrownBy(() -> TableDefinitions.normalizeDefinition(text))
         .isInstanceOf(LinealException.class);
   }
 }

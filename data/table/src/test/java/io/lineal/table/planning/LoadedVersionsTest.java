@@ -2,7 +2,7 @@ package io.lineal.table.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.transaction.Marker;
 import java.lang.reflect.Proxy;
@@ -72,11 +72,11 @@ class LoadedVersionsTest {
       tables.add(
           TableMetadata.newTableMetadata(
               new Schema(), PartitionSpec.unpartitioned(), address, Map.of()));
-      MetadataCatalog catalog =
-          (MetadataCatalog)
+      CatalogTable catalog =
+          (CatalogTable)
               Proxy.newProxyInstance(
                   getClass().getClassLoader(),
-                  new Class<?>[] {MetadataCatalog.class},
+                  new Class<?>[] {CatalogTable.class},
                   (_, method, _) -> {
                     if (method.getName().equals("getAddress")) {
                       return address;

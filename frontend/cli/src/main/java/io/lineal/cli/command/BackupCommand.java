@@ -5,7 +5,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.TableDefinitions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,7 +72,7 @@ public final class BackupCommand implements Runnable {
       roots.put(
           name,
           name.equals(Backup.WAREHOUSE)
-              ? TableDefinition.normalizeWarehouse(location)
+              ? TableDefinitions.normalizeWarehouse(location)
               : Uris.normalizeUri(location));
     }
   }

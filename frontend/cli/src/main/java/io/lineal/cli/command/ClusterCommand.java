@@ -11,7 +11,7 @@ import io.lineal.cli.option.WorkerOptions;
 import io.lineal.cli.output.ReportFormat;
 import io.lineal.cli.process.TerminalText;
 import io.lineal.storage.Uris;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.TableDefinitions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,7 +116,7 @@ public final class ClusterCommand {
               new ClusterSupervisor.Config(
                   cluster.directory(),
                   stateUri,
-                  warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
+                  warehouse == null ? null : TableDefinitions.normalizeWarehouse(warehouse),
                   connectPort,
                   coordinatorCount,
                   coordinatorArguments,

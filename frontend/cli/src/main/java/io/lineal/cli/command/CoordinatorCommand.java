@@ -25,7 +25,7 @@ import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.storage.file.VolumeGuard;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.TableDefinitions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -151,7 +151,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                     publishToken(url, http, token);
                   }
                 }),
-            warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
+            warehouse == null ? null : TableDefinitions.normalizeWarehouse(warehouse),
             planningSlotCount,
             historyRetention,
             false,

@@ -12,7 +12,6 @@ import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.maintenance.TableTransactions;
-import io.lineal.table.write.ConsistencyRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -142,7 +141,7 @@ public final class TableCommand {
         Objects.requireNonNullElse(snapshot.operation(), ""),
         snapshot.summary().getOrDefault("added-records", "0"),
         snapshot.summary().getOrDefault("total-records", ""),
-        snapshot.summary().getOrDefault(ConsistencyRecord.JOB_ID_PROPERTY, ""),
+        snapshot.summary().getOrDefault(MarkerProperties.JOB_ID_PROPERTY, ""),
         snapshot.current() ? "yes" : "");
   }
 }

@@ -7,7 +7,7 @@ import io.lineal.client.LinealClient;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.rpc.Secret;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.TableDefinitions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -132,7 +132,7 @@ public final class ClusterSupervisor {
                       ? "--warehouse=" + config.warehouse()
                       : CONNECT_WAREHOUSE_OPTION
                           + "="
-                          + TableDefinition.normalizeWarehouse(
+                          + TableDefinitions.normalizeWarehouse(
                               config.directory().resolve("warehouse").toString())));
       arguments.addAll(config.coordinatorArguments());
       arguments.addAll(config.tlsArguments());

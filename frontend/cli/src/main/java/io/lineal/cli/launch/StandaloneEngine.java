@@ -13,7 +13,7 @@ import io.lineal.rpc.Secret;
 import io.lineal.rpc.TransportSecurity;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.worker.Worker;
 import io.lineal.worker.WorkerConfig;
 import java.io.IOException;
@@ -143,7 +143,7 @@ public final class StandaloneEngine implements Engine {
   }
 
   static boolean hasDurableState(@Nullable String warehouse) {
-    return warehouse != null && !TableDefinition.isCatalogUrl(warehouse);
+    return warehouse != null && !CatalogRegistry.isCatalogUrl(warehouse);
   }
 
   /** Sends SIGKILL to a worker, which then restarts with an empty disk. Returns its process id. */

@@ -5,6 +5,8 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.JobSettings;
 import io.lineal.planner.parser.ScriptNotices;
 import io.lineal.storage.Uris;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.TableDefinitions;
 import io.lineal.table.location.Globs;
 import io.lineal.table.location.TableDefinition;
 import java.nio.file.Path;
@@ -87,11 +89,11 @@ public final class JobOptions {
     Assignments.mergeValues(command, "--table", tables)
         .forEach(
             (name, definition) ->
-                definitions.put(name, TableDefinition.normalizeDefinition(definition)));
+                definitions.put(name, TableDefinitions.normalizeDefinition(definition)));
     return new JobRequest(
         sql,
         definitions,
-        warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse),
+        warehouse == null ? null : TableDefinitions.normalizeWarehouse(warehouse),
         Settings.parse(mergeSettings()).values(),
         parameterValues,
         jars.stream().map(Uris::normalizeUri).toList(),
@@ -103,11 +105,11 @@ public final class JobOptions {
    */
   public List<Path> listLocalPaths() {
     List<String> locations = new ArrayList<>(jars);
-    if (warehouse != null && !TableDefinition.isCatalogUrl(warehouse)) {
+    if (warehouse != null && !CatalogRegistry.isCatalogUrl(warehouse)) {
       locations.add(warehouse);
     }
     Assignments.mergeValues(command, "--table", tables).values().stream()
-        .filter(definition -> !TableDefinition.isCatalogUrl(definition))
+        .filter(definition -> !CatalogRegistry.isCatalogUrl(definition))
         .flatMap(definition -> TableDefinition.parseDefinition(definition).getUris().stream())
         .map(
             uri ->

@@ -4,7 +4,7 @@ import io.lineal.cli.output.ReportFormat;
 import io.lineal.cli.process.TerminalText;
 import io.lineal.coordinator.term.OwnerLiveness;
 import io.lineal.storage.Store;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.TableDefinitions;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.maintenance.TableTransactions;
 import java.io.IOException;
@@ -54,7 +54,7 @@ public final class TableOptions {
   }
 
   public @Nullable String findWarehouseUri() {
-    return warehouse == null ? null : TableDefinition.normalizeWarehouse(warehouse);
+    return warehouse == null ? null : TableDefinitions.normalizeWarehouse(warehouse);
   }
 
   /** Prints {@code report} as JSON, or else {@code text}. */

@@ -10,6 +10,7 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.JobSettings;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.planner.parser.SetStatements;
+import io.lineal.table.catalog.TableDefinitions;
 import io.lineal.table.location.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -206,11 +207,11 @@ public final class SparkProperties {
         });
     tables.replaceAll((_, definition) -> normalizeTable(definition));
     String warehouse = properties.get(WAREHOUSE);
-    TableDefinition.checkAbsolute(List.of(), warehouse);
+    TableDefinitions.checkAbsolute(List.of(), warehouse);
     return new JobRequest(
         sql,
         tables,
-        warehouse == null ? defaultWarehouse : TableDefinition.normalizeWarehouse(warehouse),
+        warehouse == null ? defaultWarehouse : TableDefinitions.normalizeWarehouse(warehouse),
         settings,
         Map.of(),
         jars,
@@ -218,8 +219,8 @@ public final class SparkProperties {
   }
 
   private static String normalizeTable(String definition) {
-    TableDefinition.checkAbsolute(List.of(definition), null);
-    return TableDefinition.normalizeDefinition(definition);
+    TableDefinitions.checkAbsolute(List.of(definition), null);
+    return TableDefinitions.normalizeDefinition(definition);
   }
 
   /** A setting has one property, which for the time zone the client reads too. */

@@ -59,6 +59,11 @@ public final class ModelCatalog implements TableCatalog {
     return new ModelTable(target, tables.findVersion(target.name()));
   }
 
+  @Override
+  public boolean canSendTogether(TableTarget target) {
+    return target.catalogUrl() != null;
+  }
+
   /** Models an endpoint that is not atomic, and that starts with the last table. */
   @Override
   public boolean sendTogether(List<StagedUpdate> updates) {
@@ -75,6 +80,11 @@ public final class ModelCatalog implements TableCatalog {
       this.target = target;
       this.name = target.name();
       this.base = base;
+    }
+
+    @Override
+    public boolean isRenamable() {
+      return target.catalogUrl() != null;
     }
 
     @Override

@@ -3,8 +3,8 @@ package io.lineal.testing.faults;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.directory.DirectoryCatalog;
+import io.lineal.table.catalog.CatalogTable;
+import io.lineal.table.catalog.directory.DirectoryTable;
 import io.lineal.table.catalog.rest.RestCatalogClient;
 import io.lineal.table.iceberg.StoreFileIO;
 import java.util.Comparator;
@@ -30,10 +30,10 @@ record FaultTestWarehouse(String directoryUri, @Nullable String catalogUrl) {
         : catalogUrl + "?namespace=" + RestCatalogServer.NAMESPACE;
   }
 
-  MetadataCatalog openCatalog(Store store, String name) {
+  CatalogTable openCatalog(Store store, String name) {
     return catalogUrl == null
-        ? new DirectoryCatalog(store, Uris.resolveUri(directoryUri, name))
-        : new RestCatalogClient(catalogUrl, null)
+        ? new DirectoryTable(store, Uris.resolveUri(directoryUri, name))
+        : new RestCatalogClient(catalogUrl)
             .openTable(TableIdentifier.parse(RestCatalogServer.NAMESPACE + "." + name));
   }
 

@@ -13,7 +13,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.scan.TableResolver;
@@ -102,7 +102,7 @@ public final class LinealWarehouse implements AutoCloseable {
     return rows;
   }
 
-  public MetadataCatalog openCatalog(String table) {
+  public CatalogTable openCatalog(String table) {
     return new TableResolver(store, Map.of(), uri).getCatalog(table);
   }
 
@@ -124,7 +124,7 @@ public final class LinealWarehouse implements AutoCloseable {
   public TableMetadata changeMetadata(
       String table, Function<TableMetadata, TableMetadata.Builder> change) {
     TableMetadata base = loadMetadata(table);
-    MetadataCatalog catalog = openCatalog(table);
+    CatalogTable catalog = openCatalog(table);
     if (!catalog.tryCommit(base, change.apply(base).build())) {
       throw new IllegalStateException("Table " + table + " has changed concurrently");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
+import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.Cancellation;
 import io.lineal.fixtures.RestCatalogServer;
@@ -13,10 +14,10 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.Warehouse;
-import io.lineal.table.catalog.directory.DroppedTables;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.commit.CatalogUpdater;
+import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.maintenance.SnapshotInfo;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.nio.file.Path;
@@ -94,18 +95,20 @@ abstract class CatalogFixture {
 
   /** Leaves a table as a job does that is lost between the commit of its drop and the removal. */
   void commitDrop(String table) {
-    MetadataCatalog catalog = warehouse.openCatalog(namespace + "." + table);
+    CatalogTable catalog = warehouse.openCatalog(namespace + "." + table);
     TableMetadata base = catalog.loadMetadata();
     TableMetadata dropped =
-        TableMetadata.buildFrom(base).setProperties(Map.of(DroppedTables.PROPERTY, "true")).build();
-    assertThat(catalog.tryCommit(base, dropped, DroppedTables::isDropped)).isTrue();
+        TableMetadata.buildFrom(base)
+            .setProperties(Map.of(DefinitionChange.DROPPED_PROPERTY, "true"))
+            .build();
+    assertThat(catalog.tryCommit(base, dropped, DefinitionChanges::isDropped)).isTrue();
   }
 
   /** Applies one change as the leader of a job with these commits does. */
   void applyChange(CatalogChange change, List<TableCommit> commits) {
     Store store = new FileStore(new StoreMetrics());
     new CatalogUpdater(
-            Warehouse.open(store, warehouse.getUri()).getClient(),
+            CatalogRegistry.openCatalog(store, warehouse.getUri()),
             store,
             Uris.convertToUri(directory.resolve("requests")),
             namespace,

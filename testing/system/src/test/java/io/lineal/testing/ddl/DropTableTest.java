@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,7 +146,7 @@ class DropTableTest extends CatalogFixture {
   }
 
   private void addTag(String tag, long snapshotId) {
-    MetadataCatalog catalog = warehouse.openCatalog(namespace + ".t");
+    CatalogTable catalog = warehouse.openCatalog(namespace + ".t");
     TableMetadata base = catalog.loadMetadata();
     TableMetadata tagged =
         TableMetadata.buildFrom(base)

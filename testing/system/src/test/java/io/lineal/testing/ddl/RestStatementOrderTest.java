@@ -10,7 +10,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.rest.RestClient;
 import io.lineal.testing.tables.LinealWarehouse;
 import io.lineal.testsupport.KnownIssue;
@@ -186,7 +186,7 @@ class RestStatementOrderTest extends StatementOrderTest {
     runJob("DROP TABLE u PURGE");
     runJob("CREATE TABLE u AS SELECT 2 a");
     commitDrop("u");
-    MetadataCatalog catalog = warehouse.openCatalog(namespace + ".u");
+    CatalogTable catalog = warehouse.openCatalog(namespace + ".u");
 
     applyChange(new CatalogChange.RemoveTable("u", catalog.getAddress(), true), List.of(drop));
 

@@ -132,7 +132,7 @@ final class BackupFixture implements AutoCloseable {
 
   /** Removes the tables and views of a namespace, as an operator does before a restore. */
   static void emptyNamespace(RestCatalogServer catalog, String level) {
-    RestCatalogClient client = new RestCatalogClient(catalog.getUrl(), null);
+    RestCatalogClient client = new RestCatalogClient(catalog.getUrl());
     Namespace namespace = Namespace.of(level);
     for (String name : client.listTables(namespace)) {
       RestClient.deleteResource(client.openTable(TableIdentifier.of(namespace, name)).getAddress());

@@ -159,7 +159,7 @@ class RestoredCatalogTest {
 
     restoreEverything(backupUri);
 
-    RestCatalogClient client = new RestCatalogClient(catalog.getUrl(), null);
+    RestCatalogClient client = new RestCatalogClient(catalog.getUrl());
     assertThat(client.loadNamespace(Namespace.of("sales")))
         .containsEntry("team", "before")
         .doesNotContainKey("added");

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.write.StagingOperations;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
@@ -227,7 +227,7 @@ class RowChangeTest {
       })
   void refusesAFileThatTwoManifestEntriesList(String sql) {
     warehouse.runJob("CREATE OR REPLACE TABLE twice PARTITIONED BY (p) AS SELECT 2 id, 1 p");
-    MetadataCatalog catalog = warehouse.openCatalog("twice");
+    CatalogTable catalog = warehouse.openCatalog("twice");
     TableMetadata base = catalog.loadMetadata();
     Table table =
         StagingOperations.createTable(

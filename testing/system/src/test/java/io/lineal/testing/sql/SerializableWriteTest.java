@@ -18,7 +18,7 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.planning.WarehouseCatalog;
 import io.lineal.testing.tables.LinealWarehouse;
 import io.lineal.transaction.JobIdentity;
@@ -312,7 +312,7 @@ class SerializableWriteTest {
   }
 
   private void changeMetadata(BiConsumer<TableMetadata, TableMetadata.Builder> change) {
-    MetadataCatalog catalog = warehouse.openCatalog(table);
+    CatalogTable catalog = warehouse.openCatalog(table);
     TableMetadata base = catalog.loadMetadata();
     TableMetadata.Builder builder = TableMetadata.buildFrom(base);
     change.accept(base, builder);

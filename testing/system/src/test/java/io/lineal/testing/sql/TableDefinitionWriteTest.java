@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobStatus;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.testing.tables.LinealWarehouse;
 import io.lineal.testsupport.KnownIssue;
@@ -357,7 +357,7 @@ class TableDefinitionWriteTest {
   @Test
   void declaredTypeEndsWhenAnotherEngineReplacesTheTable() {
     warehouse.runJob("CREATE TABLE replaced (a TINYINT)");
-    MetadataCatalog catalog = warehouse.openCatalog("replaced");
+    CatalogTable catalog = warehouse.openCatalog("replaced");
     TableMetadata base = catalog.loadMetadata();
     TableMetadata replacement =
         base.buildReplacement(

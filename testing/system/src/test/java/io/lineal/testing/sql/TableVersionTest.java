@@ -3,7 +3,7 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ class TableVersionTest {
     warehouse.runJob("CREATE TABLE t AS SELECT 1 id");
     first = warehouse.loadMetadata("t").currentSnapshot();
     warehouse.runJob("CREATE OR REPLACE TABLE t AS SELECT 2 id, 'b' name");
-    MetadataCatalog catalog = warehouse.openCatalog("t");
+    CatalogTable catalog = warehouse.openCatalog("t");
     TableMetadata base = catalog.loadMetadata();
     TableMetadata updated =
         TableMetadata.buildFrom(base)

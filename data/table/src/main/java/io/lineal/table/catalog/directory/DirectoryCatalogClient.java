@@ -10,20 +10,22 @@ import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.VolumeGuard;
+import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.ChangeContext;
 import io.lineal.table.catalog.IcebergViews;
 import io.lineal.table.catalog.PendingCreations;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.location.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
@@ -42,18 +44,71 @@ public final class DirectoryCatalogClient implements CatalogClient {
   private static final Pattern FIRST_VIEW_VERSION =
       Pattern.compile(VIEW_PREFIX + "(.+)\\.v1\\.json");
 
+  static final Set<CatalogCapability> CAPABILITIES =
+      Set.of(
+          CatalogCapability.VIEWS,
+          CatalogCapability.IMPLICIT_NAMESPACES,
+          CatalogCapability.COMPARE_AND_SWAP);
+
   private final Store store;
   private final String rootUri;
+  private final DirectoryNames names;
 
   public DirectoryCatalogClient(Store store, String rootUri) {
     this.store = store;
     this.rootUri = rootUri;
+    this.names = new DirectoryNames(store, rootUri);
   }
 
   @Override
-  public boolean hasCapability(Capability capability) {
-    return capability == Capability.IMPLICIT_NAMESPACES;
+  public boolean hasCapability(CatalogCapability capability) {
+    return CAPABILITIES.contains(capability);
   }
+
+  @Override
+  public String getUri() {
+    return rootUri;
+  }
+
+  @Override
+  public List<String> getDefaultNamespace() {
+    return List.of();
+  }
+
+  @Override
+  public List<String> resolveNamespace(List<String> levels) {
+    return names.resolveNamespace(levels);
+  }
+
+  @Override
+  public TableDefinition defineTable(String name) {
+    return names.defineTable(name);
+  }
+
+  @Override
+  public boolean hasTable(String name) {
+    return names.hasTable(name);
+  }
+
+  @Override
+  public @Nullable String findClashingTable(String name, String address, boolean includesPending) {
+    return names.findClashingTable(address, includesPending);
+  }
+
+  @Override
+  public Optional<String> findRecentTable(String name) {
+    return Optional.of(Uris.resolveUri(rootUri, name.replace('.', '/')))
+        .filter(uri -> RecentVersions.findVersion(uri) != null);
+  }
+
+  @Override
+  public Optional<String> findListedTable(String name) {
+    return names.findExistingTable(name);
+  }
+
+  /** The restored files are the table, so there is nothing to add. */
+  @Override
+  public void registerTable(TableIdentifier identifier, String metadataLocation) {}
 
   @Override
   public @Nullable Map<String, String> loadNamespace(Namespace namespace) {
@@ -117,8 +172,8 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   @Override
-  public DirectoryCatalog openTable(TableIdentifier identifier) {
-    return new DirectoryCatalog(
+  public DirectoryTable openTable(TableIdentifier identifier) {
+    return new DirectoryTable(
         store,
         locateDirectory(CatalogNames.appendLevel(identifier.namespace(), identifier.name())));
   }
@@ -133,15 +188,6 @@ public final class DirectoryCatalogClient implements CatalogClient {
       openProperties(parentUri).createIfMissing(context);
     }
     DroppedTables.deleteDirectory(store, address);
-  }
-
-  @Override
-  public boolean renameTable(
-      TableIdentifier source,
-      Predicate<TableMetadata> isExpected,
-      TableIdentifier destination,
-      ChangeContext context) {
-    throw new UnsupportedOperationException("A directory lacks " + Capability.RENAME_TABLES);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.lineal.core.table.DefinitionChange;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.MetadataChecksum;
 import io.lineal.table.location.TableLocations;
 import java.util.List;
@@ -16,14 +17,12 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
-import org.jspecify.annotations.Nullable;
 
 /**
  * DROP TABLE first commits a property, which orders it with the table's other commits: none can
  * follow it. The table then counts as missing, and any process may remove it from its catalog.
  */
 public final class DroppedTables {
-  public static final String PROPERTY = DefinitionChange.DROPPED_PROPERTY;
 
   private static final String MARKER_PREFIX = "_dropped-v";
   private static final Pattern MARKER_NAME = Pattern.compile(MARKER_PREFIX + "(\\d{1,18})");
@@ -52,14 +51,14 @@ public final class DroppedTables {
             .filter(isDeletable)
             .toList();
     // Loaded after the listing, which therefore has no file that a later table has committed.
-    DirectoryCatalog catalog = new DirectoryCatalog(store, location);
+    DirectoryTable catalog = new DirectoryTable(store, location);
     TableMetadata table = catalog.loadMetadata();
     if (table == null) {
       // An interrupted call has written the marker.
       VersionListing listing = VersionListing.listVersions(store, catalog.getMetadataDirectory());
       store.deleteObjects(listing.staleUris());
       DeletionList.deleteFinishedLists(store, listing);
-    } else if (isDropped(table)) {
+    } else if (DefinitionChanges.isDropped(table)) {
       String currentUri = table.metadataFileLocation();
       DeletionList list = new DeletionList(store, location, parseVersion(currentUri));
       List<String> claimedUris = list.claimUris(uris);
@@ -81,14 +80,14 @@ public final class DroppedTables {
    * Keeps the requests in flight from creating the table that {@code catalog} has loaded as
    * missing, by committing a dropped table in its place. Does nothing if one of them has applied.
    */
-  public static void preventCreation(Store store, DirectoryCatalog catalog) {
+  public static void preventCreation(Store store, DirectoryTable catalog) {
     TableMetadata table =
         TableMetadata.newTableMetadata(
             new Schema(),
             PartitionSpec.unpartitioned(),
             catalog.getAddress(),
-            Map.of(PROPERTY, "true"));
-    String uri = catalog.getCommitUri(null);
+            Map.of(DefinitionChange.DROPPED_PROPERTY, "true"));
+    String uri = catalog.findCommitUri(null);
     if (ConditionalWrites.claimKey(
         store, uri, MetadataChecksum.appendChecksum(TableMetadataParser.toJson(table)))) {
       replaceByMarker(store, catalog.getAddress(), uri);
@@ -121,12 +120,8 @@ public final class DroppedTables {
 
   /** Returns whether a job has dropped a table in the directory {@code location}. */
   public static boolean hasRecordedDrop(Store store, String location) {
-    DirectoryCatalog catalog = new DirectoryCatalog(store, location);
-    return isDropped(catalog.loadMetadata())
+    DirectoryTable catalog = new DirectoryTable(store, location);
+    return DefinitionChanges.isDropped(catalog.loadMetadata())
         || findLastVersion(store.listDirectory(catalog.getMetadataDirectory())) > 0;
-  }
-
-  public static boolean isDropped(@Nullable TableMetadata table) {
-    return table != null && table.properties().containsKey(PROPERTY);
   }
 }

@@ -26,7 +26,7 @@ public final class VersionExpiry {
    * Keeps the version of {@code table}, later ones and a few before it. Returns the number of
    * emptied files.
    */
-  public static int emptyOldVersions(Store store, DirectoryCatalog catalog, TableMetadata table) {
+  public static int emptyOldVersions(Store store, DirectoryTable catalog, TableMetadata table) {
     // A commit compares the version that it has created with the one before.
     long firstKeptVersion =
         parseVersion(table.metadataFileLocation())

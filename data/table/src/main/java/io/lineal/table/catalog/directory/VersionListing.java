@@ -3,6 +3,7 @@ package io.lineal.table.catalog.directory;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.MetadataChecksum;
+import io.lineal.table.iceberg.MetadataFiles;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +35,6 @@ public record VersionListing(
     List<String> staleUris,
     long lastDroppedVersion,
     List<Store.ObjectInfo> objects) {
-  public static final String HINT_NAME = "version-hint.text";
 
   private static final Pattern VERSION_NAME =
       Pattern.compile("v([1-9]\\d{0,17})(\\.gz)?\\.metadata\\.json(\\.gz)?");
@@ -51,7 +51,7 @@ public record VersionListing(
     for (Store.ObjectInfo object : listing.objects()) {
       String name = Uris.getFileName(object.uri());
       Matcher version = VERSION_NAME.matcher(name);
-      hasHint |= name.equals(HINT_NAME);
+      hasHint |= name.equals(MetadataFiles.HINT_NAME);
       if (version.matches()) {
         String otherUri = urisByVersion.put(Long.valueOf(version.group(1)), object.uri());
         if (otherUri != null) {

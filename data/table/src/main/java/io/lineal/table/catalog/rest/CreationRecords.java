@@ -6,22 +6,24 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.catalog.TableCreation;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.CreationAttempts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** Where the {@link CreationAttempts} of one job for one REST table are stored. */
-public final class CreationRecords implements CreationAttempts.Names {
+public final class CreationRecords implements TableCreation, CreationAttempts.Names {
   private static final System.Logger LOGGER = System.getLogger(CreationRecords.class.getName());
 
   private final Store store;
-  private final RestCatalog catalog;
+  private final RestTable catalog;
   private final String location;
   private final @Nullable TableMetadata current;
   private final String directoryUri;
@@ -29,7 +31,7 @@ public final class CreationRecords implements CreationAttempts.Names {
   /** {@code current} is the table that has the name, which another job may have located. */
   public CreationRecords(
       Store store,
-      RestCatalog catalog,
+      RestTable catalog,
       TableTarget target,
       String jobId,
       @Nullable TableMetadata current) {
@@ -44,7 +46,28 @@ public final class CreationRecords implements CreationAttempts.Names {
             + UUID.nameUUIDFromBytes(catalog.getAddress().getBytes(StandardCharsets.UTF_8));
   }
 
-  public CreationAttempts openAttempts() {
+  @Override
+  public Attempt startAttempt(BooleanSupplier hasOutcome) {
+    return new RestCreation(catalog, openAttempts(), hasOutcome);
+  }
+
+  @Override
+  public void checkUnreserved() {
+    NameReservations.checkUnreserved(catalog);
+  }
+
+  @Override
+  public void revokeAttempts() {
+    openAttempts().revokeAttempts();
+  }
+
+  @Override
+  public boolean cleanAttempts(Set<String> jobUris) {
+    dropTransitTables(jobUris);
+    return hasOtherAttempt(jobUris);
+  }
+
+  private CreationAttempts openAttempts() {
     return new CreationAttempts(store, directoryUri, this);
   }
 
@@ -64,7 +87,7 @@ public final class CreationRecords implements CreationAttempts.Names {
   }
 
   /** Drops the transit tables of an ended job, whose files are {@code jobUris}. */
-  public void dropTransitTables(Set<String> jobUris) {
+  private void dropTransitTables(Set<String> jobUris) {
     try {
       listNames(jobUris)
           .filter(CreationAttempts::isTransitName)
@@ -74,10 +97,7 @@ public final class CreationRecords implements CreationAttempts.Names {
     }
   }
 
-  /**
-   * Returns whether another attempt than the job's commit may have created a table, or still can.
-   */
-  public boolean hasOtherAttempt(Set<String> jobUris) {
+  private boolean hasOtherAttempt(Set<String> jobUris) {
     return CreationAttempts.mayHaveAppliedTwice(listNames(jobUris))
         || (listNames(jobUris).anyMatch(CreationAttempts::isDirectName)
             && store.findObject(formatReservationUri(location)) != null);

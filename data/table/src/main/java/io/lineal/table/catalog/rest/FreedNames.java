@@ -1,6 +1,7 @@
 package io.lineal.table.catalog.rest;
 
 import io.lineal.core.error.LinealException;
+import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.rest.RestClient.Response;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,8 +30,7 @@ import java.util.stream.Collectors;
  * <p>Each {@code kind} is "tables" or "views".
  */
 public record FreedNames(String namespaceUrl) {
-  /** Far longer than a gateway keeps the copy of a request that it has answered. */
-  public static final Duration RETENTION = Duration.ofMinutes(10);
+  static final Duration RETENTION = CatalogClient.PLACEHOLDER_RETENTION;
 
   public static final String PROPERTY_PREFIX = "lineal.freed.";
 
@@ -189,7 +189,7 @@ public record FreedNames(String namespaceUrl) {
   }
 
   private static boolean isTransitName(String name) {
-    return RestCatalog.CHANGE_TRANSIT_NAME.matcher(name).matches();
+    return RestTable.CHANGE_TRANSIT_NAME.matcher(name).matches();
   }
 
   /** The listing only saves requests, because the catalog refuses a second placeholder. */

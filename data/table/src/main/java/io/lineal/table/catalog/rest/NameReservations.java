@@ -17,7 +17,7 @@ import java.util.UUID;
 public final class NameReservations {
   private NameReservations() {}
 
-  /** Returns a name that matches {@link RestCatalog#CHANGE_TRANSIT_NAME}, and so is not listed. */
+  /** Returns a name that matches {@link RestTable#CHANGE_TRANSIT_NAME}, and so is not listed. */
   public static String formatName(String tableName, String jobId) {
     return formatPrefix(tableName) + jobId.replace('-', '_') + "_0";
   }
@@ -33,7 +33,7 @@ public final class NameReservations {
   }
 
   /** Must follow the load that has found {@code missingTable} missing. */
-  public static void checkUnreserved(RestCatalog missingTable) {
+  public static void checkUnreserved(RestTable missingTable) {
     List<String> names = new ArrayList<>(missingTable.listSiblingNames());
     names.removeIf(name -> !isReservation(name, missingTable.getName()));
     if (!names.isEmpty()) {

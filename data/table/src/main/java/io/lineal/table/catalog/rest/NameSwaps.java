@@ -3,8 +3,8 @@ package io.lineal.table.catalog.rest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
+import io.lineal.table.catalog.CatalogErrors;
 import io.lineal.table.catalog.CatalogNames;
-import io.lineal.table.commit.CatalogUpdater;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,7 @@ record NameSwaps(RestCatalogClient client, String jobId) {
       action.run();
     } catch (LinealException e) {
       if (isSwap
-          && !CatalogUpdater.isRepeatable(e)
+          && !CatalogErrors.isRepeatable(e)
           && e.getCode() != ErrorCode.OUTCOME_UNKNOWN
           && e.getCode() != ErrorCode.NOT_LEADER) {
         deleteReservation(reservation);
@@ -105,7 +105,7 @@ record NameSwaps(RestCatalogClient client, String jobId) {
     try {
       RestCatalogClient.deleteResource(client.formatUrl(reservation, "tables"));
     } catch (LinealException e) {
-      if (CatalogUpdater.isRepeatable(e)) {
+      if (CatalogErrors.isRepeatable(e)) {
         throw e;
       }
       // A token that may not drop tables has just renamed one.

@@ -4,7 +4,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.table.catalog.rest.RestClient.Response;
 import io.lineal.table.catalog.rest.RestClient.UnusableTokenException;
-import io.lineal.table.location.TableDefinition;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
@@ -54,7 +53,7 @@ final class OAuthSession {
 
   /** No message has more of the reply than its error code, because it may repeat the secret. */
   private RenewedValue.Lease<String> requestToken() {
-    if (!TableDefinition.isCatalogUrl(serverUrl)) {
+    if (!serverUrl.matches("(?i)https?://.*")) {
       throw new UnusableTokenException(SERVER_VARIABLE + " must be an http or https URL");
     }
     Response response =

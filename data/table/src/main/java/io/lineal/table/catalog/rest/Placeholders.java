@@ -1,6 +1,6 @@
 package io.lineal.table.catalog.rest;
 
-import io.lineal.table.catalog.directory.DroppedTables;
+import io.lineal.core.table.DefinitionChange;
 import io.lineal.table.catalog.rest.RestClient.Meaning;
 import io.lineal.table.catalog.rest.RestClient.Response;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ public record Placeholders(String namespaceUrl) {
 
   public Response createTable(String name, Map<String, String> extraProperties) {
     Map<String, String> properties = addMarker(extraProperties);
-    properties.put(DroppedTables.PROPERTY, "true");
+    properties.put(DefinitionChange.DROPPED_PROPERTY, "true");
     return RestClient.postJson(
         namespaceUrl + "/tables", Map.of("name", name, "schema", SCHEMA, "properties", properties));
   }

@@ -14,12 +14,12 @@ public final class RenamedTables {
    * Returns null unless exactly one readable table in the namespace of {@code formerName} has
    * {@code uuid}; registering a metadata file duplicates it. A large namespace is not searched.
    */
-  public static @Nullable RestCatalog findTable(RestCatalog formerName, String uuid) {
+  public static @Nullable RestTable findTable(RestTable formerName, String uuid) {
     List<String> names = formerName.listSiblingNames();
     if (names.size() > MAX_LOAD_COUNT) {
       return null;
     }
-    List<RestCatalog> matches =
+    List<RestTable> matches =
         names.stream()
             .map(name -> formerName.openSibling(RestPages.encodeText(name)))
             .filter(

@@ -1,6 +1,6 @@
 package io.lineal.table.catalog.rest;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -8,15 +8,17 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.CatalogClient;
+import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.ChangeContext;
 import io.lineal.table.catalog.IcebergViews;
+import io.lineal.table.catalog.ServiceCatalogClient;
 import io.lineal.table.catalog.ViewOrigin;
-import io.lineal.table.catalog.directory.DroppedTables;
 import io.lineal.table.catalog.rest.RestClient.Meaning;
 import io.lineal.table.catalog.rest.RestClient.Response;
+import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.IcebergErrors;
+import io.lineal.table.location.TableDefinition;
 import io.lineal.transaction.CreationAttempts;
 import java.util.List;
 import java.util.Map;
@@ -26,61 +28,36 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.Endpoint;
-import org.apache.iceberg.rest.responses.ConfigResponse;
-import org.apache.iceberg.rest.responses.ConfigResponseParser;
 import org.apache.iceberg.rest.responses.LoadViewResponseParser;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** An Iceberg REST catalog. */
-public final class RestCatalogClient implements CatalogClient {
-  private static final Pattern CATALOG_URL =
-      Pattern.compile("(?i)https?://[\\w.:\\[\\]-]+(/[\\w.~%/-]*)?");
+public final class RestCatalogClient extends ServiceCatalogClient {
+  static final Set<CatalogCapability> CAPABILITIES =
+      Set.of(
+          CatalogCapability.RENAME_TABLES,
+          CatalogCapability.VIEWS,
+          CatalogCapability.UNIQUE_NAMES,
+          CatalogCapability.MULTI_TABLE_COMMIT);
 
-  /** The statuses of an endpoint that a catalog lacks. */
-  private static final Set<Integer> ABSENT_STATUSES = Set.of(400, 404, 405, 406, 501);
+  /** Fetched on first use, so a job that names no table of the catalog sends it no request. */
+  private final Supplier<RestConfig> config;
 
-  private final String prefixUrl;
-  private final String levelSeparator;
-  private final String configUrl;
-
-  /** Empty if the catalog advertises none, as before Iceberg 1.7. */
-  private final List<Endpoint> endpoints;
-
-  /** Asks the catalog for its configuration. */
-  public RestCatalogClient(String catalogUrl, @Nullable String warehouse) {
-    if (!CATALOG_URL.matcher(catalogUrl).matches()) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT,
-          "A REST catalog needs a URL like https://HOST/PATH, without credentials in the URL");
-    }
-
-    String apiUrl = Uris.resolveUri(catalogUrl, "v1/");
-    configUrl =
-        apiUrl
-            + "config"
-            + (warehouse == null ? "" : "?warehouse=" + RestPages.encodeText(warehouse));
-    String body = RestClient.fetchResource(configUrl).getSuccessBody();
-    ConfigResponse reply =
-        IcebergErrors.translateErrors(configUrl, () -> ConfigResponseParser.fromJson(body));
-    Map<String, String> config = reply.merge(Map.of());
-    endpoints = reply.endpoints();
-    prefixUrl =
-        config.containsKey("prefix") ? Uris.resolveUri(apiUrl + config.get("prefix"), "") : apiUrl;
-    levelSeparator =
-        config.getOrDefault("namespace-separator", RestCatalog.DEFAULT_LEVEL_SEPARATOR);
+  public RestCatalogClient(String uri) {
+    super(uri);
+    config = Suppliers.memoize(() -> RestConfig.fetchConfig(TableDefinition.parseDefinition(uri)));
   }
 
   @Override
-  public boolean hasCapability(Capability capability) {
-    return capability == Capability.RENAME_TABLES || capability == Capability.UNIQUE_NAMES;
+  public boolean hasCapability(CatalogCapability capability) {
+    return CAPABILITIES.contains(capability);
   }
 
   @Override
@@ -104,7 +81,12 @@ public final class RestCatalogClient implements CatalogClient {
   @Override
   public List<String> listNamespaces(Namespace parent) {
     String query = parent.isEmpty() ? "" : "?parent=" + encodeNamespace(parent);
-    return listEntries(prefixUrl + "namespaces" + query, "namespaces", Endpoint.V1_LIST_NAMESPACES)
+    return config
+        .get()
+        .listEntries(
+            config.get().prefixUrl() + "namespaces" + query,
+            "namespaces",
+            Endpoint.V1_LIST_NAMESPACES)
         .stream()
         .map(levels -> levels.path(levels.size() - 1).asText())
         .toList();
@@ -121,7 +103,7 @@ public final class RestCatalogClient implements CatalogClient {
     Supplier<Response> request =
         () ->
             RestClient.postJson(
-                prefixUrl + "namespaces",
+                config.get().prefixUrl() + "namespaces",
                 Map.of("namespace", namespace.levels(), "properties", properties));
     new RequestRecords(context)
         .sendAtMostOnce(isMissing, request)
@@ -200,8 +182,8 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   @Override
-  public RestCatalog openTable(TableIdentifier identifier) {
-    return new RestCatalog(formatUrl(identifier, "tables"));
+  public RestTable openTable(TableIdentifier identifier) {
+    return new RestTable(formatUrl(identifier, "tables"));
   }
 
   @Override
@@ -214,7 +196,7 @@ public final class RestCatalogClient implements CatalogClient {
       return;
     }
     Predicate<TableMetadata> isExpected =
-        table -> DroppedTables.isDropped(table) && (uuid == null || uuid.equals(table.uuid()));
+        table -> DefinitionChanges.isDropped(table) && (uuid == null || uuid.equals(table.uuid()));
     checkNameIsUnreserved(source, isExpected, context);
     var _ =
         new TransitName(this, context, source)
@@ -267,7 +249,7 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   TableIdentifier parseAddress(String tableUrl) {
-    return new RestCatalog(tableUrl).parseIdentifier(levelSeparator);
+    return new RestTable(tableUrl).parseIdentifier(config.get().levelSeparator());
   }
 
   private void checkNameIsUnreserved(
@@ -285,12 +267,20 @@ public final class RestCatalogClient implements CatalogClient {
 
   Response sendRename(String kind, TableIdentifier source, TableIdentifier destination) {
     return RestClient.postJson(
-        prefixUrl + kind + "/rename",
+        config.get().prefixUrl() + kind + "/rename",
         Map.of(
             "source", describeIdentifier(source), "destination", describeIdentifier(destination)));
   }
 
-  void registerTable(TableIdentifier identifier, String metadataLocation) {
+  @Override
+  public void releaseTransitNames(Namespace namespace, List<String> jobIds) {
+    List<String> prefixes = jobIds.stream().map(TransitName::formatPrefix).toList();
+    openFreedNames(namespace)
+        .releaseTransitNames(name -> prefixes.stream().anyMatch(name::startsWith));
+  }
+
+  @Override
+  public void registerTable(TableIdentifier identifier, String metadataLocation) {
     checkApplied(
         RestClient.postJson(
             formatUrl(identifier.namespace()) + "/register",
@@ -298,7 +288,7 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   boolean advertisesEndpoint(Endpoint endpoint) {
-    return endpoints.contains(endpoint);
+    return config.get().endpoints().contains(endpoint);
   }
 
   @Override
@@ -320,7 +310,7 @@ public final class RestCatalogClient implements CatalogClient {
     boolean isAccessible =
         Uris.isSupportedLocation(location)
             && !(Uris.hasCapability(location, StoreCapability.DELEGATED_CREDENTIALS)
-                && VendedCredentials.isUsedBy(prefixUrl));
+                && VendedCredentials.isUsedBy(config.get().prefixUrl()));
     return isAccessible
         ? JobLayout.getViewAnnouncementRoot(
             Uris.resolveUri(Uris.normalizeUri(location), "metadata"),
@@ -330,13 +320,19 @@ public final class RestCatalogClient implements CatalogClient {
 
   @Override
   public @Nullable ViewMetadata loadView(TableIdentifier identifier) {
-    Response response = fetchIfPresent(formatUrl(identifier, "views"), Endpoint.V1_LOAD_VIEW);
+    Response response =
+        config.get().fetchIfPresent(formatUrl(identifier, "views"), Endpoint.V1_LOAD_VIEW);
     if (response == null) {
       return null;
     }
     String body = response.getSuccessBody();
     return IcebergErrors.translateErrors(
         response.url(), () -> LoadViewResponseParser.fromJson(body).metadata());
+  }
+
+  @Override
+  public @Nullable ViewMetadata loadTransitView(Namespace namespace, ChangeContext context) {
+    return loadView(TableIdentifier.of(namespace, TransitName.formatName(context)));
   }
 
   @Override
@@ -377,39 +373,15 @@ public final class RestCatalogClient implements CatalogClient {
   List<String> listNames(Namespace namespace, String kind) {
     return namespace.isEmpty()
         ? List.of()
-        : listEntries(
+        : config
+            .get()
+            .listEntries(
                 formatUrl(namespace) + "/" + kind,
                 "identifiers",
                 kind.equals("views") ? Endpoint.V1_LIST_VIEWS : Endpoint.V1_LIST_TABLES)
             .stream()
             .map(entry -> entry.path("name").asText())
             .toList();
-  }
-
-  /** Returns null if the catalog lacks the object or the endpoint. */
-  private @Nullable Response fetchIfPresent(String url, Endpoint endpoint) {
-    if (!endpoints.isEmpty() && !endpoints.contains(endpoint)) {
-      return null;
-    }
-    Response response = RestClient.fetchResource(url);
-    if (!endpoints.isEmpty()) {
-      // Iceberg's JDBC catalog advertises views also if its schema has none.
-      boolean lacksViews =
-          endpoint.path().contains("/views")
-              && (response.isCatalogError(406) || response.isCatalogError(501));
-      return lacksViews || response.isCatalogError(404) ? null : response;
-    }
-    if (ABSENT_STATUSES.contains(response.status()) && response.getMeaning() != Meaning.REFUSAL) {
-      // A missing route has no error body. Unlike an outage, it spares the other routes, and lasts.
-      var _ = RestClient.fetchResource(configUrl).getSuccessBody();
-      response = RestClient.fetchResource(url);
-    }
-    return ABSENT_STATUSES.contains(response.status()) ? null : response;
-  }
-
-  private List<JsonNode> listEntries(String url, String field, Endpoint endpoint) {
-    Response response = fetchIfPresent(url, endpoint);
-    return response == null ? List.of() : RestPages.readEntries(response, field);
   }
 
   static void deleteResource(String url) {
@@ -441,12 +413,12 @@ public final class RestCatalogClient implements CatalogClient {
   }
 
   String formatUrl(Namespace namespace) {
-    return prefixUrl + "namespaces/" + encodeNamespace(namespace);
+    return config.get().prefixUrl() + "namespaces/" + encodeNamespace(namespace);
   }
 
   private String encodeNamespace(Namespace namespace) {
     return Stream.of(namespace.levels())
         .map(RestPages::encodeText)
-        .collect(Collectors.joining(levelSeparator));
+        .collect(Collectors.joining(config.get().levelSeparator()));
   }
 }

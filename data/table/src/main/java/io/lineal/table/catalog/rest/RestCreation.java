@@ -1,6 +1,7 @@
 package io.lineal.table.catalog.rest;
 
 import io.lineal.core.error.LinealException;
+import io.lineal.table.catalog.TableCreation;
 import io.lineal.table.catalog.rest.RestClient.Response;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.CommitRejectedException;
@@ -13,8 +14,8 @@ import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** One of the {@link CreationAttempts} of a table in a REST catalog. */
-public final class RestCreation {
-  private final RestCatalog catalog;
+public final class RestCreation implements TableCreation.Attempt {
+  private final RestTable catalog;
   private final FreedNames freedNames;
   private final CreationAttempts attempts;
   private final BooleanSupplier hasOutcome;
@@ -22,14 +23,15 @@ public final class RestCreation {
   private @Nullable TransitTable transit;
 
   /** {@code hasOutcome} tells whether the transaction has ended. */
-  public RestCreation(RestCatalog catalog, CreationAttempts attempts, BooleanSupplier hasOutcome) {
+  public RestCreation(RestTable catalog, CreationAttempts attempts, BooleanSupplier hasOutcome) {
     this.catalog = catalog;
     this.freedNames = new FreedNames(catalog.getNamespaceUrl());
     this.attempts = attempts;
     this.hasOutcome = hasOutcome;
   }
 
-  /** Like {@link RestCatalog#stageTable}. Also finds out whether a transit name is possible. */
+  /** Like {@link RestTable#stageTable}. Also finds out whether a transit name is possible. */
+  @Override
   public TableMetadata stageTable(TableMetadata table) {
     TableMetadata staged = catalog.stageTable(table);
     namespaceLevels = catalog.loadNamespaceLevels();
@@ -48,7 +50,7 @@ public final class RestCreation {
     return accepted == null ? staged : accepted;
   }
 
-  /** Has the contract of {@code MetadataCatalog.tryCommit}. */
+  @Override
   public boolean tryCommit(TableMetadata table, Predicate<TableMetadata> hasChange) {
     boolean isCreated =
         transit == null

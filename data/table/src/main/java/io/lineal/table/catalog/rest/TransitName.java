@@ -2,9 +2,9 @@ package io.lineal.table.catalog.rest;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.table.catalog.CatalogErrors;
 import io.lineal.table.catalog.ChangeContext;
 import io.lineal.table.catalog.rest.RestClient.Response;
-import io.lineal.table.commit.CatalogUpdater;
 import io.lineal.transaction.CommitBlockedException;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -62,7 +62,7 @@ public final class TransitName {
   }
 
   static boolean matchesName(String name) {
-    return RestCatalog.CHANGE_TRANSIT_NAME.matcher(name).matches();
+    return RestTable.CHANGE_TRANSIT_NAME.matcher(name).matches();
   }
 
   static boolean hasJobId(String name) {
@@ -174,7 +174,7 @@ public final class TransitName {
           isMoved = openNextName().moveObject(kind, origin, loader, isExpected, action);
           refusal = isMoved ? null : refusal;
         } catch (LinealException e) {
-          if (CatalogUpdater.isRepeatable(e)) {
+          if (CatalogErrors.isRepeatable(e)) {
             throw e;
           }
           refusal = e;
@@ -205,7 +205,7 @@ public final class TransitName {
         }
       }
     } catch (LinealException e) {
-      throw CatalogUpdater.replaceMessage(
+      throw CatalogErrors.replaceMessage(
           CommitBlockedException.translateReadFailure(e),
           "%s; %s may now have the name %s".formatted(e.getMessage(), source, identifier));
     }
@@ -234,7 +234,7 @@ public final class TransitName {
       request.run();
       return null;
     } catch (LinealException e) {
-      if (CatalogUpdater.isRepeatable(e)) {
+      if (CatalogErrors.isRepeatable(e)) {
         throw e;
       }
       return e;

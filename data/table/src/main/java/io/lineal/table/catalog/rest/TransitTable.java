@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.UUID;
 
 /** A name in the namespace of {@code target} that one attempt to create {@code target} uses. */
-record TransitTable(RestCatalog target, String name) {
-  static TransitTable createUnique(RestCatalog target) {
+record TransitTable(RestTable target, String name) {
+  static TransitTable createUnique(RestTable target) {
     return new TransitTable(target, CreationAttempts.formatTransitName(UUID.randomUUID()));
   }
 
@@ -22,7 +22,7 @@ record TransitTable(RestCatalog target, String name) {
    * Renames a table that does not exist. Unlike the catalog's list of endpoints, the reply also
    * shows what a gateway and the token allow.
    */
-  static boolean canRename(RestCatalog target, List<String> levels) {
+  static boolean canRename(RestTable target, List<String> levels) {
     Response response =
         RestClient.sendRepeatable(
             "POST",
@@ -30,13 +30,13 @@ record TransitTable(RestCatalog target, String name) {
             createUnique(target).encodeRename(levels, createUnique(target).name()),
             Map.of());
     if (!response.isRejection() && response.status() != 501) {
-      throw RestCatalog.createOutageException(response);
+      throw RestTable.createOutageException(response);
     }
     return response.status() == 404
         && "NoSuchTableException".equals(response.findText("/error/type"));
   }
 
-  RestCatalog openCatalog() {
+  RestTable openCatalog() {
     return target.openSibling(name);
   }
 
@@ -58,7 +58,7 @@ record TransitTable(RestCatalog target, String name) {
     if (response.status() != 204 && !response.isCatalogError(404)) {
       throw response.isRejection()
           ? CommitBlockedException.translateReadFailure(response.createException())
-          : RestCatalog.createOutageException(response);
+          : RestTable.createOutageException(response);
     }
     return response.status() == 204;
   }

@@ -1,12 +1,6 @@
 package io.lineal.table.catalog.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.lineal.core.plan.JobPlan;
-import io.lineal.core.plan.PlanScans;
-import io.lineal.core.plan.StageOutput;
-import io.lineal.core.plan.StagePlan;
-import io.lineal.core.table.TableScan;
-import io.lineal.core.table.TableTarget;
 import io.lineal.storage.DelegatedAccess;
 import io.lineal.storage.DelegatedAccess.Credentials;
 import io.lineal.storage.StoreCapability;
@@ -24,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class VendedCredentials implements DelegatedAccess.Source {
   static final String DELEGATION = "vended-credentials";
 
-  /** With {@link TableScan#CATALOG_URL}, the option by which a scan tells a worker where to ask. */
-  private static final String DATA_OPTION = "catalog_data_location";
-
   /** For credentials that state no expiry. A refusal by the store also renews them. */
   private static final Duration DEFAULT_LIFETIME = Duration.ofMinutes(15);
 
@@ -40,27 +31,8 @@ public final class VendedCredentials implements DelegatedAccess.Source {
     credentialsByPrefix = new RenewedValue<>(this::requestCredentials, System::nanoTime);
   }
 
-  /** Registers the tables of a job that another process has planned. It sends no request. */
-  public static void registerPlan(JobPlan plan) {
-    for (TableScan scan : PlanScans.listScans(plan)) {
-      registerTable(
-          scan.options().get(TableScan.CATALOG_URL),
-          scan.getTableLocation(),
-          scan.options().get(DATA_OPTION));
-    }
-    for (StagePlan stage : plan.stages()) {
-      if (stage.output() instanceof StageOutput.TableWrite(TableTarget target)) {
-        registerTarget(target);
-      }
-    }
-  }
-
   public static boolean isUsedBy(String catalogUrl) {
     return RestClient.AUTHENTICATOR.usesVendedCredentials(catalogUrl);
-  }
-
-  public static void registerTarget(TableTarget target) {
-    registerTable(target.catalogUrl(), target.location(), target.dataLocation());
   }
 
   static void registerTable(String tableUrl, TableMetadata table) {
@@ -68,9 +40,8 @@ public final class VendedCredentials implements DelegatedAccess.Source {
         tableUrl, table.location(), table.properties().get(TableProperties.WRITE_DATA_LOCATION));
   }
 
-  private static void registerTable(
-      @Nullable String tableUrl, String location, @Nullable String dataLocation) {
-    if (tableUrl == null || !isUsedBy(tableUrl) || !acceptsCredentials(location)) {
+  static void registerTable(String tableUrl, String location, @Nullable String dataLocation) {
+    if (!isUsedBy(tableUrl) || !acceptsCredentials(location)) {
       return;
     }
     String uri = Uris.normalizeUri(location);
@@ -86,24 +57,16 @@ public final class VendedCredentials implements DelegatedAccess.Source {
     }
   }
 
-  private static boolean acceptsCredentials(String location) {
-    return Uris.hasCapability(location, StoreCapability.DELEGATED_CREDENTIALS);
+  static @Nullable String findTableUrl(String location) {
+    return acceptsCredentials(location)
+            && DelegatedAccess.findSource(Uris.normalizeUri(location))
+                instanceof VendedCredentials source
+        ? source.tableUrl
+        : null;
   }
 
-  /**
-   * Returns {@code options} with those that {@link #registerPlan} needs for a scan of the table.
-   */
-  public static Map<String, String> addScanOptions(
-      Map<String, String> options, TableMetadata table) {
-    if (!acceptsCredentials(table.location())
-        || !(DelegatedAccess.findSource(Uris.normalizeUri(table.location()))
-            instanceof VendedCredentials source)) {
-      return options;
-    }
-    Map<String, String> result = new TreeMap<>(options);
-    result.put(TableScan.CATALOG_URL, source.tableUrl);
-    result.put(DATA_OPTION, table.property(TableProperties.WRITE_DATA_LOCATION, table.location()));
-    return result;
+  private static boolean acceptsCredentials(String location) {
+    return Uris.hasCapability(location, StoreCapability.DELEGATED_CREDENTIALS);
   }
 
   /** The longest prefix applies, and the reply's configuration has the empty one. */
@@ -123,7 +86,7 @@ public final class VendedCredentials implements DelegatedAccess.Source {
 
   private RenewedValue.Lease<NavigableMap<String, Credentials>> requestCredentials() {
     JsonNode reply =
-        new RestCatalog(tableUrl)
+        new RestTable(tableUrl)
             .requestAccess(location, Map.of("X-Iceberg-Access-Delegation", DELEGATION));
     Map<String, JsonNode> configsByPrefix = new HashMap<>(Map.of("", reply.path("config")));
     for (JsonNode entry : reply.path("storage-credentials")) {

@@ -2,7 +2,7 @@ package io.lineal.testing.faults.commit;
 
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.maintenance.TableMaintenance;
 import io.lineal.table.write.StagingOperations;
 import java.io.IOException;
@@ -27,12 +27,12 @@ import org.apache.iceberg.io.CloseableIterable;
 /** Compacts and expires an unpartitioned table beside its writers. No operation changes a row. */
 public final class ForeignMaintenance {
   private final Store store;
-  private final MetadataCatalog catalog;
+  private final CatalogTable catalog;
   private final String tableName;
   private final String warehouseAddress;
 
   public ForeignMaintenance(
-      Store store, MetadataCatalog catalog, String tableName, String warehouseAddress) {
+      Store store, CatalogTable catalog, String tableName, String warehouseAddress) {
     this.store = store;
     this.catalog = catalog;
     this.tableName = tableName;

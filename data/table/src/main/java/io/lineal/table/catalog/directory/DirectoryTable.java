@@ -4,6 +4,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableTarget;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.NumberedObjects;
@@ -11,10 +12,12 @@ import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
-import io.lineal.table.catalog.SnapshotChanges;
+import io.lineal.table.catalog.CatalogCapability;
+import io.lineal.table.catalog.CatalogTable;
+import io.lineal.table.catalog.TableCreation;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataChecksum;
+import io.lineal.table.iceberg.MetadataFiles;
 import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.transaction.CommitBlockedException;
 import java.nio.ByteBuffer;
@@ -36,13 +39,13 @@ import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog of a table directory: version N commits by creating {@code metadata/vN.metadata.json}
- * with put-if-absent. Only DROP TABLE deletes these objects, because a paused writer could then
- * create one again (F33), which {@link VersionListing} ignores; {@link #tryCommit} covers deletions
- * by other engines.
+ * A table in a directory: version N commits by creating {@code metadata/vN.metadata.json} with
+ * put-if-absent. Only DROP TABLE deletes these objects, because a paused writer could then create
+ * one again (F33), which {@link VersionListing} ignores; {@link #tryCommit} covers deletions by
+ * other engines.
  */
-public final class DirectoryCatalog implements MetadataCatalog {
-  private static final System.Logger LOGGER = System.getLogger(DirectoryCatalog.class.getName());
+public final class DirectoryTable implements CatalogTable {
+  private static final System.Logger LOGGER = System.getLogger(DirectoryTable.class.getName());
   private static final Pattern VERSION_NAME =
       Pattern.compile("v([1-9]\\d{0,17})\\.metadata\\.json");
 
@@ -53,7 +56,7 @@ public final class DirectoryCatalog implements MetadataCatalog {
   private volatile @Nullable Long loadedDroppedVersion;
 
   /** Opens a table directory or, for reading only, one metadata file. */
-  public DirectoryCatalog(Store store, String location) {
+  public DirectoryTable(Store store, String location) {
     this.store = store;
     this.location = location;
   }
@@ -61,6 +64,21 @@ public final class DirectoryCatalog implements MetadataCatalog {
   @Override
   public String getAddress() {
     return location;
+  }
+
+  @Override
+  public @Nullable String findCatalogUrl() {
+    return null;
+  }
+
+  @Override
+  public boolean hasCapability(CatalogCapability capability) {
+    return DirectoryCatalogClient.CAPABILITIES.contains(capability);
+  }
+
+  @Override
+  public boolean exists() {
+    return listVersions().hasTable();
   }
 
   @Override
@@ -133,7 +151,8 @@ public final class DirectoryCatalog implements MetadataCatalog {
    * Returns the object whose creation commits the version after {@code base}. A new table takes the
    * number that was free when it was loaded as missing, so that it cannot undo a later drop.
    */
-  public String getCommitUri(@Nullable TableMetadata base) {
+  @Override
+  public String findCommitUri(@Nullable TableMetadata base) {
     long lastVersion =
         base == null
             ? Objects.requireNonNullElseGet(
@@ -143,12 +162,21 @@ public final class DirectoryCatalog implements MetadataCatalog {
   }
 
   /** The reads that precede one commit after {@code base}, which should follow them closely. */
-  public record CommitReads(
+  private record CommitReads(
       @Nullable TableMetadata base,
       BackgroundRequest<Boolean> isBaseUnchanged,
       BackgroundRequest<Optional<String>> hintVersion) {}
 
-  public CommitReads startCommit(@Nullable TableMetadata base) {
+  @Override
+  public @Nullable StartedCommit startCommit(@Nullable TableMetadata base) {
+    if (!Uris.isRemote(location)) {
+      return null;
+    }
+    CommitReads reads = startReads(base);
+    return (updated, hasChange, executor) -> tryCommit(() -> reads, updated, hasChange, executor);
+  }
+
+  private CommitReads startReads(@Nullable TableMetadata base) {
     return new CommitReads(
         base, startBaseCheck(base), BackgroundRequest.start(location, this::findAtomicHintVersion));
   }
@@ -160,11 +188,11 @@ public final class DirectoryCatalog implements MetadataCatalog {
   @Override
   public boolean tryCommit(
       @Nullable TableMetadata base, TableMetadata updated, Predicate<TableMetadata> hasChange) {
-    return tryCommit(() -> startCommit(base), updated, hasChange, Runnable::run);
+    return tryCommit(() -> startReads(base), updated, hasChange, Runnable::run);
   }
 
   /** {@code hintExecutor} runs the update of the version hint that follows the commit. */
-  public boolean tryCommit(
+  private boolean tryCommit(
       Supplier<CommitReads> readsSupplier,
       TableMetadata updated,
       Predicate<TableMetadata> hasChange,
@@ -172,7 +200,7 @@ public final class DirectoryCatalog implements MetadataCatalog {
     byte[] content = MetadataChecksum.appendChecksum(TableMetadataParser.toJson(updated));
     CommitReads reads = readsSupplier.get();
     TableMetadata base = reads.base();
-    String uri = getCommitUri(base);
+    String uri = findCommitUri(base);
     if (reads.isBaseUnchanged().awaitResult() && ConditionalWrites.claimKey(store, uri, content)) {
       // Read before the listing, so that this hint names no version that the listing lacks.
       Optional<String> hintVersion = reads.hintVersion().awaitResult();
@@ -230,18 +258,20 @@ public final class DirectoryCatalog implements MetadataCatalog {
   }
 
   @Override
-  public boolean tryCommit(TableMetadata base, TableMetadata updated) {
-    return tryCommit(base, updated, current -> SnapshotChanges.hasChanges(current, base, updated));
+  public TableCreation openCreation(
+      Store jobStore, TableTarget target, String jobId, @Nullable TableMetadata current) {
+    return new DirectoryCreation(jobStore, this);
   }
 
   @Override
   public void sendIntent(CommitIntent intent) {
-    if (getCommitUri(loadMetadata()).equals(intent.key())) {
+    if (findCommitUri(loadMetadata()).equals(intent.key())) {
       ConditionalWrites.claimKey(store, intent.key(), intent.content());
     }
   }
 
   /** Completes the commit of the current version, whose writer may have failed to sync it. */
+  @Override
   public void confirmVersion(TableMetadata current) {
     if (hidesOtherTable(current)) {
       store.deleteObjects(List.of(current.metadataFileLocation()));
@@ -289,6 +319,7 @@ public final class DirectoryCatalog implements MetadataCatalog {
    * is conditional, so that a delayed one cannot set an older version. A file system cannot check
    * that atomically, so each writer also checks again after its write.
    */
+  @Override
   public void updateVersionHint() {
     String rejectedVersion = null;
     while (true) {
@@ -339,11 +370,28 @@ public final class DirectoryCatalog implements MetadataCatalog {
     }
   }
 
-  public boolean hasVersionHint() {
-    return store.findObject(getHintUri()) != null;
+  @Override
+  public boolean lacksVersionHint() {
+    return store.findObject(getHintUri()) == null;
+  }
+
+  @Override
+  public boolean hasRecordedDrop() {
+    return DroppedTables.hasRecordedDrop(store, location);
+  }
+
+  @Override
+  public void expireVersions(TableMetadata current) {
+    VersionExpiry.emptyOldVersions(store, this, current);
+  }
+
+  @Override
+  public int cleanMetadata(String jobId) {
+    return MetadataCleaner.cleanMetadata(store, jobId, location);
   }
 
   /** Only logs a failure: the commits stand, and their jobs' cleanup repairs the hint. */
+  @Override
   public void tryUpdateVersionHint() {
     try {
       updateVersionHint();
@@ -434,6 +482,6 @@ public final class DirectoryCatalog implements MetadataCatalog {
   }
 
   private String getHintUri() {
-    return getMetadataDirectory() + "/" + VersionListing.HINT_NAME;
+    return getMetadataDirectory() + "/" + MetadataFiles.HINT_NAME;
   }
 }

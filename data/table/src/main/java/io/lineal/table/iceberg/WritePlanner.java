@@ -1,4 +1,4 @@
-package io.lineal.table.write;
+package io.lineal.table.iceberg;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -7,14 +7,6 @@ import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.Field;
-import io.lineal.table.iceberg.DeclaredTypes;
-import io.lineal.table.iceberg.DefinitionChanges;
-import io.lineal.table.iceberg.IcebergErrors;
-import io.lineal.table.iceberg.IcebergSchemas;
-import io.lineal.table.iceberg.PartitionSpecs;
-import io.lineal.table.iceberg.RetypedFields;
-import io.lineal.table.iceberg.TableChanges;
-import io.lineal.table.iceberg.WriteProperties;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

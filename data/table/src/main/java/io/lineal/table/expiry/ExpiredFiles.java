@@ -1,4 +1,4 @@
-package io.lineal.table.maintenance;
+package io.lineal.table.expiry;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -6,7 +6,6 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.ExpiryIntents;
-import io.lineal.table.export.NameHashes;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.write.RecordCopies;
 import java.util.ArrayList;

@@ -6,12 +6,12 @@ import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.VolumeGuard;
-import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
-import io.lineal.table.catalog.Warehouse;
+import io.lineal.table.catalog.PendingCreations;
 import io.lineal.table.location.Globs;
 import io.lineal.table.location.SharedLoads;
 import io.lineal.table.location.TableDefinition;
+import io.lineal.table.location.TableLocations;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,9 +19,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A directory of tables. A new table or namespace keeps the spelling of its first use. */
-public final class DirectoryWarehouse implements Warehouse {
+/**
+ * Maps the names in a script, in any letter case, to the directories of a warehouse. A new table or
+ * namespace keeps the spelling of its first use.
+ */
+final class DirectoryNames {
   private final Store store;
   private final String rootUri;
 
@@ -31,43 +35,49 @@ public final class DirectoryWarehouse implements Warehouse {
   /** An instance serves one planning or one check, so it lists each directory once. */
   private final SharedLoads<List<String>> listings = new SharedLoads<>();
 
-  public DirectoryWarehouse(Store store, String rootUri) {
+  DirectoryNames(Store store, String rootUri) {
     this.store = store;
     this.rootUri = rootUri;
   }
 
-  @Override
-  public String getUri() {
-    return rootUri;
-  }
-
-  @Override
-  public CatalogClient getClient() {
-    return new DirectoryCatalogClient(store, rootUri);
-  }
-
-  @Override
-  public List<String> getDefaultNamespace() {
-    return List.of();
-  }
-
-  @Override
-  public List<String> resolveNamespace(List<String> levels) {
+  List<String> resolveNamespace(List<String> levels) {
     return levels.isEmpty()
         ? levels
         : addResolvedUri(findEntry(levels)).stream().map(Uris::getFileName).toList();
   }
 
-  @Override
-  public TableDefinition defineTable(String name) {
+  TableDefinition defineTable(String name) {
     return new TableDefinition(
         Globs.escapeText(addResolvedUri(findTableDirectory(name)).getLast()), Map.of());
   }
 
-  @Override
-  public boolean hasTable(String name) {
+  boolean hasTable(String name) {
     return hasContent(findEntry(List.of(name)))
         || hasContent(findEntry(CatalogNames.splitName(name)));
+  }
+
+  @Nullable String findClashingTable(String address, boolean includesPending) {
+    List<String> uris = List.of(rootUri);
+    for (String uri :
+        Stream.concat(listNamespaceUris(rootUri, address).stream(), Stream.of(address)).toList()) {
+      uris = uris.stream().flatMap(parent -> findChildren(parent, Uris.getFileName(uri))).toList();
+      for (String other : uris) {
+        if (!other.equals(address)
+            && !TableLocations.isSameDirectory(other, address)
+            && containsTable(other, uri.equals(address), includesPending)) {
+          return other;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean containsTable(String uri, boolean isRecursive, boolean includesPending) {
+    return isIcebergTable(store, uri)
+        || (includesPending && PendingCreations.isPending(store, uri))
+        || (isRecursive
+            && store.listDirectory(uri).directoryUris().stream()
+                .anyMatch(child -> containsTable(child, true, includesPending)));
   }
 
   /** Returns the directories of the namespaces of {@code uri}, and then {@code uri}. */
@@ -114,14 +124,14 @@ public final class DirectoryWarehouse implements Warehouse {
   }
 
   /** Returns the directories between {@code warehouse} and {@code uri}. */
-  public static List<String> listNamespaceUris(String warehouse, String uri) {
+  private static List<String> listNamespaceUris(String warehouse, String uri) {
     return IntStream.range(Uris.resolveUri(warehouse, "").length(), uri.length())
         .filter(index -> uri.charAt(index) == '/')
         .mapToObj(index -> uri.substring(0, index))
         .toList();
   }
 
-  public static boolean isIcebergTable(Store store, String uri) {
+  private static boolean isIcebergTable(Store store, String uri) {
     return VersionListing.listVersions(store, Uris.resolveUri(uri, "metadata")).hasTable();
   }
 
@@ -163,7 +173,7 @@ public final class DirectoryWarehouse implements Warehouse {
   }
 
   /** Returns the directory with exactly this name, if there is one. Any thread may call this. */
-  public Optional<String> findExistingTable(String name) {
+  Optional<String> findExistingTable(String name) {
     String uri = rootUri;
     for (String part : name.split("\\.", -1)) {
       List<String> childUris = listChildren(uri);
@@ -181,7 +191,7 @@ public final class DirectoryWarehouse implements Warehouse {
         () -> RestoreMarkers.checkListing(store.listDirectory(directoryUri)).directoryUris());
   }
 
-  public Stream<String> findChildren(String directoryUri, String name) {
+  private Stream<String> findChildren(String directoryUri, String name) {
     return Stream.concat(listChildren(directoryUri).stream(), resolvedUris.stream())
         .filter(uri -> Uris.getFileName(uri).equalsIgnoreCase(name))
         .filter(uri -> uri.equals(Uris.resolveUri(directoryUri, Uris.getFileName(uri))))

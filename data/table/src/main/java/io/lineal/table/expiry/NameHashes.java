@@ -1,4 +1,4 @@
-package io.lineal.table.export;
+package io.lineal.table.expiry;
 
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;

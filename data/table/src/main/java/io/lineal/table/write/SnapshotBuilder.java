@@ -1,22 +1,15 @@
-package io.lineal.table.commit;
+package io.lineal.table.write;
 
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.storage.Store;
-import io.lineal.table.conflict.ConflictChecker;
 import io.lineal.table.iceberg.InlineExecutor;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.OutputManifests;
 import io.lineal.table.iceberg.TableChanges;
-import io.lineal.table.write.CommitRequest;
-import io.lineal.table.write.ConsistencyRecord;
-import io.lineal.table.write.FileRewrite;
-import io.lineal.table.write.ManifestUpdate;
-import io.lineal.table.write.ReplacedPartitions;
-import io.lineal.table.write.StagedFiles;
-import io.lineal.table.write.StagingOperations;
+import io.lineal.transaction.TransactionErrors;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -111,7 +104,7 @@ public final class SnapshotBuilder {
       if (target.mode() != WriteMode.REWRITE && target.mode() != WriteMode.COMPACT) {
         throw e;
       }
-      throw ConflictChecker.createConflictException(target, String.valueOf(e.getMessage()));
+      throw TransactionErrors.createConflictError(target, String.valueOf(e.getMessage()));
     }
   }
 

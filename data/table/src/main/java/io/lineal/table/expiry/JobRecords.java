@@ -1,4 +1,4 @@
-package io.lineal.table.maintenance;
+package io.lineal.table.expiry;
 
 import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Store;
@@ -14,18 +14,18 @@ import java.util.stream.Gatherers;
 import org.apache.iceberg.TableMetadata;
 
 /** Finds consistency records by the files that they name, which outlive their snapshots. */
-final class JobRecords {
+public final class JobRecords {
   private static final int CONCURRENT_JOB_COUNT = 16;
 
   private JobRecords() {}
 
   /** Returns whether a file is in the directory of a Lineal job. */
-  static boolean isJobFile(String uri) {
+  public static boolean isJobFile(String uri) {
     return getDirectoryName(uri).startsWith(JobLayout.JOB_DIRECTORY_PREFIX);
   }
 
   /** Returns the records, by URI, of the jobs that wrote {@code fileUris}. */
-  static Map<String, ConsistencyRecord> readRecords(
+  public static Map<String, ConsistencyRecord> readRecords(
       Store store, TableMetadata table, Collection<String> fileUris) {
     String tablePrefix = Relocation.create(table).resolveDirectory(table) + "/";
     Map<String, ConsistencyRecord> records = new TreeMap<>();

@@ -1,4 +1,4 @@
-package io.lineal.table.maintenance;
+package io.lineal.table.expiry;
 
 import java.util.List;
 import java.util.stream.IntStream;

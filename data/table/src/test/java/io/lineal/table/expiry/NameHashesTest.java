@@ -1,4 +1,4 @@
-package io.lineal.table.export;
+package io.lineal.table.expiry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

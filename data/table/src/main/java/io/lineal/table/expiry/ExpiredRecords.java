@@ -1,4 +1,4 @@
-package io.lineal.table.maintenance;
+package io.lineal.table.expiry;
 
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;

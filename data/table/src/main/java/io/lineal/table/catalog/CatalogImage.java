@@ -1,4 +1,4 @@
-package io.lineal.table.catalog.rest;
+package io.lineal.table.catalog;
 
 import com.google.common.collect.Maps;
 import io.lineal.core.error.ErrorCode;
@@ -6,9 +6,6 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.CatalogNames;
-import io.lineal.table.catalog.ChangeContext;
-import io.lineal.table.catalog.IcebergViews;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +18,8 @@ import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
 
 /**
- * What a backup keeps of a REST catalog. Two equal images show that it did not change in between.
+ * What a backup keeps of a catalog service. Two equal images show that it did not change in
+ * between.
  *
  * @param url as in {@code --warehouse}
  * @param namespaces each one after its parent
@@ -43,14 +41,14 @@ public record CatalogImage(String url, List<NamespaceImage> namespaces) {
 
   public record Loaded(CatalogImage image, Map<String, TableMetadata> tablesByName) {}
 
-  public static Loaded loadCatalog(String url, RestCatalogClient client) {
+  public static Loaded loadCatalog(String url, CatalogClient client) {
     Loaded loaded = new Loaded(new CatalogImage(url, new ArrayList<>()), new LinkedHashMap<>());
     addChildren(client, Namespace.empty(), loaded);
     return loaded;
   }
 
   /** Refuses a catalog that has another version of one of these tables or views. */
-  public void checkNamesAreFree(RestCatalogClient client) {
+  public void checkNamesAreFree(CatalogClient client) {
     for (NamespaceImage namespace : namespaces) {
       namespace
           .metadataLocations()
@@ -80,13 +78,13 @@ public record CatalogImage(String url, List<NamespaceImage> namespaces) {
   }
 
   /** Gives the namespaces the properties of this image, and drops the empty ones that it lacks. */
-  public void revertNamespaces(RestCatalogClient client) {
+  public void revertNamespaces(CatalogClient client) {
     revertChildren(
         client, Namespace.empty(), Maps.uniqueIndex(namespaces, NamespaceImage::toNamespace));
   }
 
   private static void revertChildren(
-      RestCatalogClient client, Namespace parent, Map<Namespace, NamespaceImage> images) {
+      CatalogClient client, Namespace parent, Map<Namespace, NamespaceImage> images) {
     for (String level : client.listNamespaces(parent)) {
       Namespace namespace = CatalogNames.appendLevel(parent, level);
       Map<String, String> properties = client.loadNamespace(namespace);
@@ -113,19 +111,17 @@ public record CatalogImage(String url, List<NamespaceImage> namespaces) {
    * The jobs repeat their drops and renames with the same transit names, which their first run has
    * fenced. Must precede {@link #restoreCatalog}, which reuses the names that they have freed.
    */
-  public void releaseTransitNames(RestCatalogClient client, List<String> jobIds) {
-    List<String> prefixes = jobIds.stream().map(TransitName::formatPrefix).toList();
+  public void releaseTransitNames(CatalogClient client, List<String> jobIds) {
+
     for (NamespaceImage image : namespaces) {
-      if (!prefixes.isEmpty() && client.loadNamespace(image.toNamespace()) != null) {
-        client
-            .openFreedNames(image.toNamespace())
-            .releaseTransitNames(name -> prefixes.stream().anyMatch(name::startsWith));
+      if (!jobIds.isEmpty() && client.loadNamespace(image.toNamespace()) != null) {
+        client.releaseTransitNames(image.toNamespace(), jobIds);
       }
     }
   }
 
   /** Creates the namespaces, tables and views that the catalog lacks. */
-  public void restoreCatalog(RestCatalogClient client) {
+  public void restoreCatalog(CatalogClient client) {
     for (NamespaceImage image : namespaces) {
       Namespace namespace = image.toNamespace();
       if (client.loadNamespace(namespace) == null) {
@@ -156,7 +152,7 @@ public record CatalogImage(String url, List<NamespaceImage> namespaces) {
     }
   }
 
-  private static void addChildren(RestCatalogClient client, Namespace parent, Loaded loaded) {
+  private static void addChildren(CatalogClient client, Namespace parent, Loaded loaded) {
     for (String level : client.listNamespaces(parent).stream().sorted().toList()) {
       Namespace namespace = CatalogNames.appendLevel(parent, level);
       Map<String, String> properties = client.loadNamespace(namespace);

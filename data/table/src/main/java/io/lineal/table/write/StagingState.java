@@ -1,8 +1,6 @@
-package io.lineal.table.commit;
+package io.lineal.table.write;
 
 import io.lineal.storage.Store;
-import io.lineal.table.write.CommitRequest;
-import io.lineal.table.write.StagedFiles;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -11,27 +9,39 @@ import org.jspecify.annotations.Nullable;
  * every race against a frequent writer.
  */
 public final class StagingState {
-  public final Store store;
+  final Store store;
   public final CommitRequest request;
-  final StagedFiles files;
+  private final StagedFiles files;
+  private final Runnable destinationCheck;
   private @Nullable SnapshotBuilder builder;
   private boolean isRetry;
 
-  public StagingState(Store store, CommitRequest request) {
+  /** {@code destinationCheck} follows each check of the staged files. */
+  public StagingState(Store store, CommitRequest request, Runnable destinationCheck) {
+    this.destinationCheck = destinationCheck;
     this.store = store;
     this.request = request;
     this.files = new StagedFiles(store, request);
   }
 
-  void startRetry() {
+  public void startRetry() {
     isRetry = true;
   }
 
   /** The attempt before a retry has checked the files, so only a few are checked again. */
   public void checkFiles() {
     if (!isRetry || files.hasFewFiles()) {
-      files.checkFilesExist();
+      checkAllFiles();
     }
+  }
+
+  public boolean hasFewFiles() {
+    return files.hasFewFiles();
+  }
+
+  public void checkAllFiles() {
+    files.checkFilesExist();
+    destinationCheck.run();
   }
 
   public SnapshotBuilder getBuilder(TableMetadata table, long snapshotId) {

@@ -1,4 +1,4 @@
-package io.lineal.table.maintenance;
+package io.lineal.table.expiry;
 
 import io.lineal.core.table.DataFileName;
 import io.lineal.storage.Uris;
@@ -6,15 +6,15 @@ import io.lineal.table.write.ConsistencyRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The data files that one job has written for one table. */
-record FileGroup(String directoryUri, String tableTag) {
+public record FileGroup(String directoryUri, String tableTag) {
   /** Returns null for a file that a record can name only by its URI. */
-  static @Nullable FileGroup findForFile(String uri) {
+  public static @Nullable FileGroup findForFile(String uri) {
     DataFileName name = DataFileName.parseUri(uri);
     return name == null ? null : new FileGroup(JobRecords.getDirectoryUri(uri), name.tableTag());
   }
 
   /** Returns null for a record that added no file, or that lists each of its files. */
-  static @Nullable FileGroup findForRecord(ConsistencyRecord record) {
+  public static @Nullable FileGroup findForRecord(ConsistencyRecord record) {
     ConsistencyRecord.Output output = record.output();
     return output == null || output.manifests().isEmpty()
         ? null
@@ -22,7 +22,7 @@ record FileGroup(String directoryUri, String tableTag) {
   }
 
   /** Returns what all spellings of the directory have in common. */
-  String getShortName() {
+  public String getShortName() {
     return Uris.getFileName(directoryUri) + "/" + tableTag;
   }
 }

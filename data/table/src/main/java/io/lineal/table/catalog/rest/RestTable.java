@@ -6,9 +6,13 @@ import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CommitIntent;
+import io.lineal.core.table.TableTarget;
+import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.catalog.MetadataCatalog;
+import io.lineal.table.catalog.CatalogCapability;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.SnapshotChanges;
+import io.lineal.table.catalog.TableCreation;
 import io.lineal.table.catalog.rest.RestClient.Response;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.location.TableDefinition;
@@ -40,7 +44,7 @@ import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** One table of an Iceberg REST catalog. */
-public final class RestCatalog implements MetadataCatalog {
+public final class RestTable implements CatalogTable {
 
   public static final String DEFAULT_LEVEL_SEPARATOR = "%1F";
 
@@ -52,13 +56,18 @@ public final class RestCatalog implements MetadataCatalog {
   private final String tableUrl;
   private volatile long maxLoadTimeMillis = Long.MAX_VALUE;
 
-  public RestCatalog(String tableUrl) {
+  public RestTable(String tableUrl) {
     this.tableUrl = tableUrl;
   }
 
   @Override
   public String getAddress() {
     return tableUrl;
+  }
+
+  @Override
+  public boolean hasCapability(CatalogCapability capability) {
+    return RestCatalogClient.CAPABILITIES.contains(capability);
   }
 
   @Override
@@ -113,11 +122,32 @@ public final class RestCatalog implements MetadataCatalog {
     return Uris.normalizeUri(parseMetadata(response).location());
   }
 
+  @Override
+  public TableCreation openCreation(
+      Store store, TableTarget target, String jobId, @Nullable TableMetadata current) {
+    return new CreationRecords(store, this, target, jobId, current);
+  }
+
+  @Override
+  public @Nullable CatalogTable findRenamedTable(String uuid) {
+    return RenamedTables.findTable(this, uuid);
+  }
+
+  @Override
+  public List<String> listCreationLocations() {
+    try {
+      return List.of(resolveWriteLocation(null));
+    } catch (LinealException _) {
+      // A token that may only read cannot stage a creation.
+      return listDefaultLocations();
+    }
+  }
+
   /**
    * Returns where the catalog may put a new table of this name: in the location of its namespace,
    * or else beside the namespace's first tables. It sends only GET requests.
    */
-  public List<String> listDefaultLocations() {
+  private List<String> listDefaultLocations() {
     String namespaceLocation = fetchNamespace().findText("/properties/location");
     Stream<String> parentUris =
         namespaceLocation != null
@@ -218,8 +248,8 @@ public final class RestCatalog implements MetadataCatalog {
   }
 
   /** Returns another table of this namespace. Its commits use the same bound of the clock. */
-  RestCatalog openSibling(String name) {
-    RestCatalog sibling = new RestCatalog(getNamespaceUrl() + "/tables/" + name);
+  RestTable openSibling(String name) {
+    RestTable sibling = new RestTable(getNamespaceUrl() + "/tables/" + name);
     sibling.maxLoadTimeMillis = maxLoadTimeMillis;
     return sibling;
   }
@@ -247,23 +277,23 @@ public final class RestCatalog implements MetadataCatalog {
     var _ = RestClient.postRequest(tableUrl, intent.content());
   }
 
-  /** One table's part of a request to the transaction endpoint. */
-  public record Change(RestCatalog catalog, TableMetadata base, TableMetadata updated) {}
+  @Override
+  public boolean sendTogether(List<Change> changes) {
+    if (!changes.stream()
+        .allMatch(
+            change ->
+                change.table() instanceof RestTable other
+                    && other.getPrefixUrl().equals(getPrefixUrl()))) {
 
-  /** Implements {@code TableCatalog.sendTogether}. */
-  public static boolean sendTogether(List<Change> changes) {
-    List<String> prefixUrls =
-        changes.stream().map(change -> change.catalog().getPrefixUrl()).distinct().toList();
-    if (prefixUrls.size() > 1) {
       return false;
     }
     List<UpdateTableRequest> requests = new ArrayList<>();
     Map<String, List<String>> levelsByUrl = new HashMap<>();
     for (Change change : changes) {
+      RestTable catalog = (RestTable) change.table();
       RestCommit commit =
-          RestCommit.createExclusive(
-              change.base(), change.updated(), change.catalog().maxLoadTimeMillis);
-      RestCatalog catalog = change.catalog();
+          RestCommit.createExclusive(change.base(), change.updated(), catalog.maxLoadTimeMillis);
+
       List<String> levels =
           levelsByUrl.computeIfAbsent(
               catalog.getNamespaceUrl(), _ -> catalog.loadNamespaceLevels());
@@ -276,7 +306,7 @@ public final class RestCatalog implements MetadataCatalog {
     String body = CommitTransactionRequestParser.toJson(new CommitTransactionRequest(requests));
     Response response =
         RestClient.postRequest(
-            prefixUrls.getFirst() + "/transactions/commit", body.getBytes(StandardCharsets.UTF_8));
+            getPrefixUrl() + "/transactions/commit", body.getBytes(StandardCharsets.UTF_8));
     return response.isSuccess() || response.isCatalogError(409);
   }
 

@@ -1,4 +1,4 @@
-package io.lineal.table.maintenance;
+package io.lineal.table.expiry;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;

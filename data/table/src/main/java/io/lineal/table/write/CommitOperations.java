@@ -1,4 +1,4 @@
-package io.lineal.table.commit;
+package io.lineal.table.write;
 
 import io.lineal.core.table.BranchWrite;
 import io.lineal.core.table.DefinitionChange;
@@ -8,11 +8,11 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
 import io.lineal.table.catalog.ExpiryIntents;
-import io.lineal.table.conflict.ConflictChecker;
 import io.lineal.table.iceberg.DeclaredTypes;
 import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.TableChanges;
-import io.lineal.table.write.SnapshotOperator;
+import io.lineal.table.iceberg.WritePlanner;
+import io.lineal.transaction.TransactionErrors;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,7 @@ public final class CommitOperations {
     TableMetadata table =
         applyOperations(
             DefinitionChanges.applyProperties(current, change), change.earlierOperations());
-    ConflictChecker.checkBranches(table, target);
+    checkBranches(table, target);
     return TableChanges.applyDefinition(table, target);
   }
 
@@ -65,7 +65,7 @@ public final class CommitOperations {
     SnapshotRef ref = table.ref(branch.name());
     boolean mayBeMissing = branch.createsBranch() || branch.name().equals(SnapshotRef.MAIN_BRANCH);
     if (ref == null ? !mayBeMissing : !ref.isBranch()) {
-      throw ConflictChecker.createConflictException(
+      throw TransactionErrors.createConflictError(
           target, "another writer has dropped its branch " + branch.name());
     }
     return ref != null || table.currentSnapshot() == null
@@ -102,6 +102,17 @@ public final class CommitOperations {
         : commit.withEffects(new SnapshotEffects(changedRefs, result));
   }
 
+  /** A branch is read with the new schema, which must neither hide nor restore its values. */
+  public static void checkBranches(TableMetadata table, TableTarget target) {
+    String path = TableChanges.findColumnChangedInBranch(table, target);
+    if (path != null) {
+      throw TransactionErrors.createConflictError(
+          target,
+          "after another writer's commit, the write would change the values of column %s in branch %s"
+              .formatted(path, WritePlanner.findOtherBranch(table)));
+    }
+  }
+
   private TableMetadata applyOperations(TableMetadata first, List<SnapshotOperation> operations) {
     TableMetadata table = first;
     for (SnapshotOperation operation : operations) {
@@ -109,7 +120,7 @@ public final class CommitOperations {
       try {
         applied = operator.applyOperation(table, operation);
       } catch (ValidationException | IllegalArgumentException e) {
-        throw ConflictChecker.createConflictException(target, String.valueOf(e.getMessage()));
+        throw TransactionErrors.createConflictError(target, String.valueOf(e.getMessage()));
       }
       if (operation instanceof SnapshotOperation.ExpireSnapshots) {
         writeExpiryIntent(applied.table());
