@@ -1,5 +1,6 @@
 package io.lineal.format;
 
+import java.util.SplittableRandom;
 import io.lineal.core.Heap;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
@@ -56,7 +57,7 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
   private static final int HEAP_CHECK_FILE_COUNT = 256;
   private static final double EVICTED_SHARE = 1.0 / 32;
 
-  private final long executionSequence;
+  private final long firstServerNumber;
   private final UploadSchedule schedule;
   private final UploadQueue uploads;
   private final FileSchema schema;
@@ -87,7 +88,8 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
       EncodingHistory history,
       UploadSchedule schedule,
       CompressionPreference preference) {
-    this.executionSequence = execution.sequence();
+    // Sequences are times with a stride of 1,000, which many server counts share a factor with.
+    this.firstServerNumber = new SplittableRandom(execution.sequence()).nextInt(Integer.MAX_VALUE);
     // A table that imports an exported file would prefer the staging table's ids to the names.
     boolean isExport =
         layout.newProperties().keySet().stream().anyMatch(ExportFormat::isFormatProperty);
@@ -280,12 +282,11 @@ public final class DataFileWriter implements PageSink, AutoCloseable {
               .formatted(storedFiles.size()));
     }
     FileContent content = writer.finishFile();
-    // Concurrent batches have consecutive sequences, so their files load all servers evenly.
     UploadQueue.FileName name =
         new UploadQueue.FileName(
             uriPrefix + "-" + storedFiles.size(),
             suffixByChecksum.apply(content.getChecksum()),
-            executionSequence + storedFiles.size());
+            firstServerNumber + storedFiles.size());
     long size = content.getSize();
     long rowCount = writer.getRowCount();
     int checksum = content.getChecksum();

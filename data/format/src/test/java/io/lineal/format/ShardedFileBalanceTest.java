@@ -1,0 +1,82 @@
+package io.lineal.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.core.column.Column;
+import io.lineal.core.column.LongColumn;
+import io.lineal.core.column.Page;
+import io.lineal.core.file.DataFile;
+import io.lineal.core.settings.WriteSettings.CompressionPreference;
+import io.lineal.core.table.TableLayout;
+import io.lineal.core.table.TableTarget;
+import io.lineal.core.task.ExecutionId;
+import io.lineal.core.task.MemoryBudget;
+import io.lineal.core.type.DataType;
+import io.lineal.core.type.Field;
+import io.lineal.format.output.UploadSchedule;
+import io.lineal.format.parquet.write.EncodingHistory;
+import io.lineal.storage.Store;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ShardedFileBalanceTest {
+  private static final int FILES_PER_SERVER = 50;
+
+  /** A leader's sequences are 1,000 times its clock, plus a counter within one millisecond. */
+  @ParameterizedTest
+  @CsvSource({
+    "2,1000", "3,3000", "8,1000", "16,50000", "20,1000", "20,1", "25,1000", "29,29000", "30,1000",
+    "64,250000", "100,1000", "250,1000"
+  })
+  void firstFilesOfBatchesReachAllServers(int serverCount, long sequenceStride) {
+    Store store = createShardedStore(serverCount);
+    int[] fileCounts = new int[serverCount];
+    for (int index = 0; index < FILES_PER_SERVER * serverCount; index++) {
+      String uri = writeFile(store, 1_800_000_000_000_000L + index * sequenceStride);
+      fileCounts[store.getServerIndex(uri)]++;
+    }
+
+    // The bounds are 3.5 standard deviations of a uniform choice.
+    assertThat(fileCounts).matches(counts -> Arrays.stream(counts).allMatch(count -> Math.abs(count - FILES_PER_SERVER) <= 25));
+  }
+
+  private static Store createShardedStore(int serverCount) {
+    return new RecordingStore() {
+      @Override
+      public void putObject(String uri, List<ByteBuffer> content) {}
+
+      @Override
+      public int getServerCount(String uri) {
+        return serverCount;
+      }
+
+      @Override
+      public int getServerIndex(String uri) {
+        return new SplittableRandom(uri.hashCode()).nextInt(serverCount);
+      }
+    };
+  }
+
+  private static String writeFile(Store store, long sequence) {
+    TableLayout layout =
+        new TableLayout(List.of(new Field("id", DataType.BIGINT)), Map.of("id", 1), List.of());
+    try (DataFileWriter writer =
+        DataFileWriter.createForTable(
+            store,
+            new TableTarget("t", TableTarget.WriteMode.APPEND, "s3://bucket/t", layout),
+            "s3://bucket/t/data",
+            new ExecutionId(1, sequence),
+            new MemoryBudget(1 << 28),
+            new EncodingHistory(),
+            UploadSchedule.UNLIMITED,
+            CompressionPreference.AUTO)) {
+      writer.addPage(new Page(1, new Column[] {new LongColumn(1, new long[] {1}, null)}), null);
+      return writer.finish().getFirst().uri();
+    }
+  }
+}
