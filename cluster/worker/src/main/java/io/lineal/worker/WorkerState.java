@@ -6,6 +6,7 @@ import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.CoordinatorMessage.BypassWorkers;
 import io.lineal.core.message.CoordinatorMessage.CancelBatch;
+import io.lineal.core.message.CoordinatorMessage.CancelCheckpoints;
 import io.lineal.core.message.CoordinatorMessage.CheckpointSegments;
 import io.lineal.core.message.CoordinatorMessage.CopySegment;
 import io.lineal.core.message.CoordinatorMessage.DropStageAttempt;
@@ -140,6 +141,7 @@ final class WorkerState {
       }
       case CheckpointSegments request ->
           request.segments().forEach(id -> startCheckpoint(id, request.urgent()));
+      case CancelCheckpoints cancel -> resources.exchange().cancelCheckpoints(cancel.segments());
       case CopySegment copy -> startPeerCopy(copy);
       case VerifySegment verify ->
           Thread.ofVirtual().name("verify-segment").start(() -> verifySegment(verify.segment()));

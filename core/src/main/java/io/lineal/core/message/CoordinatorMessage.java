@@ -116,6 +116,9 @@ public sealed interface CoordinatorMessage {
    */
   record CheckpointSegments(List<BatchId> segments, boolean urgent) implements CoordinatorMessage {}
 
+  /** Ends the queued and running copies of segments to the store, which are not answered. */
+  record CancelCheckpoints(List<BatchId> segments) implements CoordinatorMessage {}
+
   /**
    * Fetches a whole segment from a peer, in the background, and answers with CopyFinished. The
    * worker then holds it like its own: it serves it, registers it and frees it.

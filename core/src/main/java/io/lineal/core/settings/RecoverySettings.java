@@ -32,6 +32,15 @@ public final class RecoverySettings {
           SettingParsers.createEnumParser(CheckpointTarget.class),
           "Where checkpoints go: store; peer, for other workers' disks until the job's first rollback; or auto, which uses peers when checkpoint=auto measures a slow store.");
 
+  // Wide rows in a shuffle take about twice the bytes of their Parquet files, and a stage's copy is
+  // deleted only once its consumer's is complete. See journal/bounded-storage.md.
+  public static final SettingKey<Integer> CHECKPOINT_BUDGET =
+      new SettingKey<>(
+          "checkpoint.budget_percent",
+          "500",
+          SettingParsers::parsePositiveInteger,
+          "Size of a job's checkpoints, in percent of the table bytes that it scans, beyond which checkpoint=auto copies no further deterministic stage to save time.");
+
   public static final SettingKey<Integer> ROLLBACK_LIMIT =
       new SettingKey<>(
           "rollback.limit",
@@ -47,7 +56,7 @@ public final class RecoverySettings {
           "Seconds in which no task processes new rows, after which the job fails with NO_PROGRESS.");
 
   static final List<SettingKey<?>> KEYS =
-      List.of(CHECKPOINT, CHECKPOINT_TARGET, ROLLBACK_LIMIT, PROGRESS_TIMEOUT);
+      List.of(CHECKPOINT, CHECKPOINT_TARGET, CHECKPOINT_BUDGET, ROLLBACK_LIMIT, PROGRESS_TIMEOUT);
 
   private RecoverySettings() {}
 }

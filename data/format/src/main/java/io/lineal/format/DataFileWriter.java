@@ -1,6 +1,5 @@
 package io.lineal.format;
 
-import java.util.SplittableRandom;
 import io.lineal.core.Heap;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
@@ -39,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;

@@ -9,6 +9,7 @@ import io.lineal.simulator.model.RemovedProtection;
 import io.lineal.simulator.model.SimulatedCoordinator;
 import io.lineal.simulator.model.SimulatedWorker;
 import io.lineal.simulator.model.Simulation;
+import io.lineal.simulator.model.StoreCapacity;
 import io.lineal.simulator.plan.RandomPlans;
 import io.lineal.simulator.plan.SimulatedPlan;
 import java.util.ArrayList;
@@ -51,6 +52,7 @@ public final class RandomSchedule {
   private final SplittableRandom random;
   private final Scenario scenario;
   private final boolean hasPartition;
+  private final boolean hasFullStore;
   private final List<Pool> pools;
   private final Simulation simulation;
   private final List<Fault> enabledFaults = new ArrayList<>();
@@ -62,7 +64,8 @@ public final class RandomSchedule {
   public RandomSchedule(long seed, RemovedProtection removedProtection, boolean checkInvariants) {
     random = new SplittableRandom(seed);
     scenario = Scenario.selectForSeed(seed);
-    hasPartition = seed >= Scenario.FIRST_PARTITION_SEED;
+    hasFullStore = seed >= Scenario.FIRST_FULL_STORE_SEED;
+    hasPartition = seed >= Scenario.FIRST_PARTITION_SEED && !hasFullStore;
     simulation =
         new Simulation(
             random.nextLong(),
@@ -150,6 +153,9 @@ public final class RandomSchedule {
       simulation.submitJob(assignPool(plan));
       simulation.getLoop().runFor(random.nextLong(300));
     }
+    if (hasFullStore) {
+      limitStore();
+    }
     if (scenario == Scenario.COMMIT_FAULTS) {
       commitFaults = new RandomCommitFaults(simulation, random.split(), hasMislabelledStage);
     }
@@ -168,6 +174,21 @@ public final class RandomSchedule {
     }
     simulation.runToCompletion();
     simulation.getCommitFaults().runCopiedLog();
+  }
+
+  /**
+   * Gives the store less space than most jobs' checkpoints take. It grows again later, because some
+   * jobs have copies that the leader must keep.
+   */
+  private void limitStore() {
+    StoreCapacity capacity = simulation.getStoreCapacity();
+    boolean includesLog = random.nextBoolean();
+    capacity.setLimit(random.nextInt(1, 40), includesLog);
+    observer.accept("The store has a capacity; it includes the log: " + includesLog);
+    simulation
+        .getLoop()
+        .scheduleAction(
+            random.nextLong(5000, 120_000), () -> capacity.setLimit(Integer.MAX_VALUE, false));
   }
 
   private SimulatedPlan assignPool(SimulatedPlan plan) {

@@ -18,6 +18,9 @@ public enum Scenario {
   /** From here on, clusters are larger, and begin with a partition between groups of workers. */
   public static final long FIRST_PARTITION_SEED = 4_000_000_000L;
 
+  /** From here on, the store has a capacity in place of that partition. */
+  public static final long FIRST_FULL_STORE_SEED = 6_000_000_000L;
+
   public static Scenario selectForSeed(long seed) {
     return seed < FIRST_MIXED_SEED || seed >= FIRST_PARTITION_SEED
         ? PROCESS_FAULTS

@@ -1,6 +1,7 @@
 package io.lineal.simulator;
 
 import static io.lineal.core.plan.Determinism.DETERMINISTIC;
+import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
@@ -25,15 +26,20 @@ class DamagedCheckpointTest {
   private final ManualCluster cluster = new ManualCluster(6);
   private int answeredRestoreCount;
 
-  /** Runs a chain of three stages up to the last one, so the first one's files are freed. */
+  /**
+   * Runs a chain of three stages up to the last one, so the first one's files are freed. It keeps
+   * its checkpoints, because it is random.
+   */
   private void completeTwoStages() {
     StageGraphBuilder plan = new StageGraphBuilder(24).setSetting("checkpoint", "always");
-    plan.addStage(DETERMINISTIC);
+    plan.addStage(RANDOM);
     plan.addStage(DETERMINISTIC, 1);
     plan.addStage(DETERMINISTIC, 2).writeTable("output", 0);
     cluster.submitJob(plan);
-    cluster.completeStagesBelow(3);
-    cluster.completeCheckpoints();
+    while (cluster.findAssignment(next -> next.getStageId() == 3).isEmpty()) {
+      cluster.completeStagesBelow(3);
+      cluster.completeCheckpoints();
+    }
   }
 
   /** Answers the restores, and those that the answers cause, without letting time pass. */

@@ -520,7 +520,6 @@ class FailureAgreementTest {
     cluster.submitJob(plan);
     ManualCluster.Assignment producer = cluster.assignments.getFirst();
     cluster.reportSuccess(producer);
-    cluster.completeBatches(_ -> true);
     cluster.sendMessage(producer.workerId(), new WorkerMessage.Draining());
 
     cluster.sendMessage(

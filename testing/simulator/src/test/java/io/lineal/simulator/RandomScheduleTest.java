@@ -31,9 +31,20 @@ class RandomScheduleTest {
         ScheduleSummary.runSchedules(0, 8000, THREAD_COUNT, RemovedProtection.NONE, true);
 
     assertThat(summary.getFailures()).isEmpty();
-    assertThat(EnumSet.complementOf(EnumSet.of(Counter.TASK_RETRY_LIMIT_EXCEEDED)))
+    assertThat(
+            EnumSet.complementOf(EnumSet.of(Counter.TASK_RETRY_LIMIT_EXCEEDED, Counter.FULL_STORE)))
         .filteredOn(counter -> !ScenarioTest.COUNTERS.contains(counter))
         .allMatch(counter -> summary.getScheduleCount(counter) >= 20);
+  }
+
+  @Test
+  void schedulesWithAFullStorePass() {
+    ScheduleSummary summary =
+        ScheduleSummary.runSchedules(
+            Scenario.FIRST_FULL_STORE_SEED, 1500, THREAD_COUNT, RemovedProtection.NONE, true);
+
+    assertThat(summary.getFailures()).isEmpty();
+    assertThat(summary.getScheduleCount(Counter.FULL_STORE)).isGreaterThan(200);
   }
 
   @ParameterizedTest

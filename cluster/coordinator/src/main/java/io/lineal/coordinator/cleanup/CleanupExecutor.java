@@ -6,8 +6,10 @@ import io.lineal.coordinator.term.ServerExecutors;
 import io.lineal.core.table.TableTarget;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** Runs the cleanup passes of one term. First passes do not queue behind repeated ones. */
 public final class CleanupExecutor {
@@ -31,6 +33,14 @@ public final class CleanupExecutor {
     } else {
       executePass("repeated-cleanup", command.job(), () -> passLimiter.runPass(pass));
     }
+  }
+
+  public void startDeletion(Command.DeleteCheckpoints command) {
+    executors.executeTask(
+        "checkpoint-deletion",
+        List.of(),
+        Stream.of(command.job().rootUri()),
+        () -> cleanupTasks.deleteCheckpoints(command));
   }
 
   /** Starts a pass that the scheduler has not asked for, unless the previous one still runs. */

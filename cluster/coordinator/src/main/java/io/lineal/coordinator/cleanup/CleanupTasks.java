@@ -15,6 +15,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.Volume;
+import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
@@ -117,6 +118,32 @@ public final class CleanupTasks {
     } catch (RuntimeException e) {
       JobLogger.logFailure(jobId, "cleanup", e);
       return new Event.CleanupFinished(jobId, false);
+    }
+  }
+
+  /** Lists the directories, because a cancelled or failed upload leaves some of its objects. */
+  public void deleteCheckpoints(Command.DeleteCheckpoints command) {
+    JobSubmission job = command.job();
+    Set<ExecutionId> executionIds = Set.copyOf(command.executionIds());
+    try {
+      originalState.checkInactive(job.attachment(), job.rootUri());
+      for (String directoryUri :
+          ObjectPlacement.selectDirectories(
+              store, JobLayout.listCheckpointDirectories(job.rootUri(), job.jobId()))) {
+        List<String> uris =
+            store.listObjects(directoryUri).stream()
+                .map(Store.ObjectInfo::uri)
+                .filter(
+                    uri ->
+                        JobLayout.findCheckpointExecution(uri)
+                            .filter(executionIds::contains)
+                            .isPresent())
+                .toList();
+        store.deleteObjects(uris);
+        metrics.recordDeletedObjects(uris.size());
+      }
+    } catch (RuntimeException e) {
+      JobLogger.logFailure(job.jobId(), "deletion of checkpoints", e);
     }
   }
 

@@ -404,6 +404,7 @@ public final class Leader implements AutoCloseable {
       case Command.UpdateCatalog update ->
           commitExecutor.updateCatalog(update, cleanupTasks.isSubmittedJob(update.job().jobId()));
       case Command.CleanJob clean -> cleanupExecutor.startPass(clean);
+      case Command.DeleteCheckpoints deletion -> cleanupExecutor.startDeletion(deletion);
       case Command.AnnounceJobEnd announcement -> announceJobEnd(announcement.job());
       case Command.WriteHistory write ->
           term.executeTask(historyExecutor, () -> events.postEvent(writeHistory(write.job())));

@@ -304,6 +304,7 @@ public final class LogWriter {
           throw e;
         }
         LOG.log(Level.WARNING, "Retrying the job log: " + e.getMessage());
+        eventSink.accept(new Event.LogRefused(String.valueOf(e.getMessage())));
         if (failureHandler.test(Duration.ofNanos(System.nanoTime() - startNanos))) {
           timeoutStartNanos = System.nanoTime();
         }

@@ -5,6 +5,7 @@ import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.core.task.ExecutionId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,12 @@ public sealed interface Command {
   /** Applies the catalog update of the job's plan, all of whose tables are published. */
   record UpdateCatalog(JobSubmission job, long requestId, List<TableCommit> commits)
       implements Command {}
+
+  /**
+   * Deletes the objects of a running job's checkpoints. It has no answer: the leader repeats it
+   * while the store is full, and the job's cleanup deletes whatever is left.
+   */
+  record DeleteCheckpoints(JobSubmission job, List<ExecutionId> executionIds) implements Command {}
 
   /** The job's end is durable. A new leader repeats this for all jobs that are not archived. */
   record AnnounceJobEnd(EndedJob job) implements Command {}

@@ -15,6 +15,9 @@ public sealed interface Event {
   /** The first {@code recordCount} records that this leader has emitted are durable. */
   record LogDurable(long recordCount) implements Event {}
 
+  /** The store has refused the job log with {@code message}. The append is repeated. */
+  record LogRefused(String message) implements Event {}
+
   /** Answered by {@link Command.Reply}. */
   record SubmitJob(long requestId, JobSubmission submission) implements Event {}
 

@@ -114,7 +114,7 @@ public final class UserCodeTrials {
     }
     Predicate<RegisteredWorker> isUsable =
         run.createWorkerFilter(run.getNextTaskIndex()).and(RegisteredWorker::isEligible);
-    if (trial != null && isUsable.test(trial.worker())) {
+    if (trial != null && (isUsable.test(trial.worker()) || isRunningOn(run, trial.worker()))) {
       return;
     }
     long endTimeMillis =
@@ -131,6 +131,12 @@ public final class UserCodeTrials {
               trials.put(run, new Trial(worker, endTimeMillis));
               runsByWorker.computeIfAbsent(worker, _ -> new LinkedHashSet<>()).add(run);
             });
+  }
+
+  /** A retry prefers a free slot, which must not put the trial on a second worker. */
+  private static boolean isRunningOn(StageRuntime run, RegisteredWorker worker) {
+    return worker.isEligible()
+        && run.claims.listExecutions().stream().anyMatch(next -> next.getWorker().equals(worker));
   }
 
   /**

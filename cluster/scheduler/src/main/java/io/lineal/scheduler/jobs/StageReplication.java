@@ -1,8 +1,22 @@
 package io.lineal.scheduler.jobs;
 
+import io.lineal.core.message.BatchId;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** What {@code checkpoint=auto} has chosen for a stage attempt. A new leader chooses again. */
 public final class StageReplication {
   public boolean copied;
+
+  /** Whether a full store has ended its copies, which is final for the attempt. */
+  public boolean abandoned;
+
+  /** The segments whose objects in the store the leader has asked to delete. */
+  public final Set<BatchId> deletedCheckpoints = new HashSet<>();
+
+  /** Since when no task or repair can need a segment or a checkpoint of it. */
+  public @Nullable Long obsoleteSinceMillis;
 
   /** Whether it is copied because that costs little. Only the store then takes its segments. */
   public boolean narrow;
@@ -21,4 +35,8 @@ public final class StageReplication {
 
   /** The sum of the peers' share over the segments so far, less those that went to peers. */
   public double peerCredit;
+
+  public boolean isObsolete() {
+    return obsoleteSinceMillis != null;
+  }
 }

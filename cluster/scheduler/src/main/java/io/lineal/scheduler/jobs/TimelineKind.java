@@ -14,6 +14,7 @@ public enum TimelineKind {
   SPECULATION,
   SKEW_SPLIT,
   SLOW_STORE,
+  STORE_FULL,
   CHECKPOINT,
   FAILOVER,
   ROLLBACK,

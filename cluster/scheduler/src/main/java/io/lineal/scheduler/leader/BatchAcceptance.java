@@ -133,6 +133,20 @@ final class BatchAcceptance {
     }
   }
 
+  /** Repeats the copy of a held batch that a full store has refused, as it would on any worker. */
+  void waitForSpace(Execution held) {
+    timers.scheduleAction(
+        ReplicaReports.RETRY_DELAY_MILLIS,
+        () -> {
+          StageRuntime run = jobs.findCurrentRun(held.getBatch().stage());
+          if (run != null && run.replication.abandoned) {
+            acceptHeldBatch(held.getWorker(), held.getBatch());
+          } else if (run != null) {
+            replicas.addHeldBatch(held, true);
+          }
+        });
+  }
+
   private void acceptHeldBatch(RegisteredWorker writer, BatchId batch) {
     Execution execution = writer.getExecutions().get(batch.executionId());
     WorkerMessage.BatchSucceeded report = execution == null ? null : execution.findReport();

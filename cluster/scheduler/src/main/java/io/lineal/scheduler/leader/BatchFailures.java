@@ -1,6 +1,7 @@
 package io.lineal.scheduler.leader;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.FullStoreErrors;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.core.message.CoordinatorMessage;
@@ -104,9 +105,13 @@ final class BatchFailures {
     }
     RegisteredWorker worker = execution.getWorker();
     boolean transientFailure = code.getCategory() == ErrorCode.Category.TRANSIENT;
-    // The source of a failed fetch is as likely to be its cause, which SlowSources decides.
-    boolean repeated =
+    // The source of a failed fetch is as likely to be its cause, which SlowSources decides. A full
+    // store refuses every worker, until one happens to try after a deletion.
+    boolean blamesWorker =
         code != ErrorCode.SEGMENT_UNAVAILABLE
+            && !(code == ErrorCode.STORE_UNAVAILABLE && FullStoreErrors.isFullStore(message));
+    boolean repeated =
+        blamesWorker
             && run.failures.recordFailure(worker, batch.tasks(), code, code + ": " + message);
     if (WORKER_INDEPENDENT_CODES.contains(code)
         || (!transientFailure
@@ -134,9 +139,7 @@ final class BatchFailures {
     if (repeated || (transientFailure && code != ErrorCode.OUT_OF_MEMORY)) {
       backoffs.startBackoff(worker);
     }
-    if (code != ErrorCode.SEGMENT_UNAVAILABLE
-        && code != ErrorCode.OUT_OF_MEMORY
-        && run.job.exclusions.wasExcluded(worker)) {
+    if (blamesWorker && code != ErrorCode.OUT_OF_MEMORY && run.job.exclusions.wasExcluded(worker)) {
       run.job.exclusions.tryExcludeWorker(worker, code + ": " + message);
     }
     run.recordFailureTime(code, timers.getNowMillis());

@@ -1,6 +1,8 @@
 package io.lineal.scheduler.leader;
 
 import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.FullStoreErrors;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.BatchProgress;
 import io.lineal.core.message.WorkerMessage;
@@ -28,6 +30,7 @@ import io.lineal.scheduler.lineage.JobReconciler;
 import io.lineal.scheduler.lineage.JobRetention;
 import io.lineal.scheduler.lineage.Rollbacks;
 import io.lineal.scheduler.policy.CopySpeeds;
+import io.lineal.scheduler.replicas.CheckpointDeletions;
 import io.lineal.scheduler.replicas.CheckpointScopes;
 import io.lineal.scheduler.replicas.NetworkPartitions;
 import io.lineal.scheduler.replicas.PeerCopies;
@@ -61,6 +64,7 @@ public final class EventRouter {
   private final CheckpointScopes scopes;
   private final ReplicaReports reports;
   private final ReplicaReconciler replicaReconciler;
+  private final CheckpointDeletions deletions;
   private final Cleanup cleanup;
   private final JobRetention retention;
   private final JobLifecycle lifecycle;
@@ -101,9 +105,19 @@ public final class EventRouter {
     peerCopies = new PeerCopies(timers, workers, jobs, replicas);
     scopes = new CheckpointScopes(config, timers, workers, jobs, replicas, copySpeeds);
     reports = new ReplicaReports(config, outbox, timers, jobs, replicas, scopes, copySpeeds);
+    deletions = new CheckpointDeletions(config, outbox, timers, jobs, replicas, reports);
     replicaReconciler =
         new ReplicaReconciler(
-            config, timers, workers, detector, jobs, replicas, copySpeeds, peerCopies, scopes);
+            config,
+            timers,
+            workers,
+            detector,
+            jobs,
+            replicas,
+            copySpeeds,
+            peerCopies,
+            scopes,
+            deletions);
     slowSources =
         new SlowSources(
             config, timers, workers, detector, jobs, replicas, scopes, copySpeeds, peerCopies);
@@ -199,6 +213,7 @@ public final class EventRouter {
       case Event.MessageReceived received ->
           handleMessage(received.connectionId(), received.message());
       case Event.LogDurable durable -> outbox.markDurable(durable.recordCount());
+      case Event.LogRefused refused -> checkForFullStore(refused.message());
       case Event.Tick _ -> handleTick();
       case Event.SubmitJob submit -> lifecycle.submitJob(submit);
       case Event.CancelJob cancel -> lifecycle.cancelJob(cancel);
@@ -215,7 +230,10 @@ public final class EventRouter {
       case Event.TransactionCommitted committed -> commits.handleCommit(committed);
       case Event.TransactionAborted aborted -> commits.handleAbort(aborted);
       case Event.TransactionUnfinished unfinished -> commits.handleUnfinished(unfinished);
-      case Event.TransactionInterrupted interrupted -> commits.handleInterruption(interrupted);
+      case Event.TransactionInterrupted interrupted -> {
+        checkForFullStore(interrupted.message());
+        commits.handleInterruption(interrupted);
+      }
       case Event.CleanupFinished finished -> cleanup.handleFinishedPass(finished);
       case Event.ArchiveJob archive -> retention.handleArchiveRequest(archive);
       case Event.HistoryWriteFinished finished -> retention.handleFinishedWrite(finished);
@@ -254,6 +272,7 @@ public final class EventRouter {
       workers.decaySlowdowns(intervalMillis);
       partitions.reviewPartitions();
       slowSources.reviewSources();
+      replicaReconciler.freeObsoleteStages();
       reconcileState();
       dispatcher.reviewShares();
       Set<JobRuntime> waitingJobs = slotWaits.reviewJobs(intervalMillis);
@@ -301,6 +320,9 @@ public final class EventRouter {
         }
       }
       case WorkerMessage.BatchFailed failure -> {
+        if (failure.code() == ErrorCode.STORE_UNAVAILABLE) {
+          checkForFullStore(failure.message());
+        }
         Execution execution = findRunningExecution(worker, failure.batch());
         if (execution != null) {
           jobs.recordReport(failure.batch(), failure.metrics());
@@ -372,10 +394,19 @@ public final class EventRouter {
       RegisteredWorker worker, WorkerMessage.CheckpointFailed failure) {
     Execution execution = worker.getExecutions().get(failure.segment().executionId());
     WorkerMessage.BatchSucceeded report = execution == null ? null : execution.findReport();
-    if (execution != null && report != null) {
-      failures.handleCheckpointFailure(execution, report.metrics(), failure);
-    } else {
+    if (execution == null || report == null) {
       reports.recordUploadFailure(worker, failure);
+    } else if (FullStoreErrors.isFullStore(failure.message())) {
+      acceptance.waitForSpace(execution);
+    } else {
+      failures.handleCheckpointFailure(execution, report.metrics(), failure);
+    }
+    checkForFullStore(failure.message());
+  }
+
+  private void checkForFullStore(String errorMessage) {
+    if (FullStoreErrors.isFullStore(errorMessage)) {
+      deletions.handleFullStore(errorMessage);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.lineal.scheduler.policy;
 
 import io.lineal.core.message.BatchMetrics;
+import io.lineal.core.settings.RecoverySettings;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageState;
 import java.util.function.IntPredicate;
@@ -50,6 +51,22 @@ public final class DefaultCopies {
         StageEstimate.projectTotal(job.getStage(stageId), BatchMetrics::outputBytes);
     return outputBytes < MAX_STAGE_SHARE * readBytes
         && copiedBytes + outputBytes < MAX_TOTAL_SHARE * readBytes;
+  }
+
+  /**
+   * Returns whether the copies of the stages that pass {@code isCopied} fit {@code
+   * checkpoint.budget_percent}. The input of a stage that generates its rows is its output.
+   */
+  public static boolean fitsBudget(DurableJob job, IntPredicate isCopied) {
+    double inputBytes = 0;
+    double copiedBytes = 0;
+    for (StageState stage : job.getStages()) {
+      double scanBytes = StageEstimate.projectTotal(stage, BatchMetrics::scanBytes);
+      double outputBytes = StageEstimate.projectTotal(stage, BatchMetrics::outputBytes);
+      inputBytes += scanBytes == 0 && stage.getPlan().inputs().isEmpty() ? outputBytes : scanBytes;
+      copiedBytes += isCopied.test(stage.getId()) ? outputBytes : 0;
+    }
+    return 100 * copiedBytes <= job.getSetting(RecoverySettings.CHECKPOINT_BUDGET) * inputBytes;
   }
 
   /** Heavy partitions run first, so the first batches can suggest many times the whole input. */

@@ -5,36 +5,51 @@ import io.lineal.scheduler.state.StageGraph;
 import io.lineal.scheduler.state.StageState;
 import java.util.BitSet;
 
-/** Decides which local segments are deleted before the end of their job. */
+/** Decides which segments and checkpoints are deleted before the end of their job. */
 public final class RetentionPolicy {
+  /**
+   * @param dispensable the sealed stages whose local segments neither a consumer nor a repair can
+   *     need
+   * @param obsolete those of them whose checkpoints cannot be needed either
+   */
+  public record Stages(BitSet dispensable, BitSet obsolete) {}
+
   private RetentionPolicy() {}
 
-  /** Returns the sealed stages whose local segments neither a consumer nor a repair can need. */
-  public static BitSet findDispensableStages(DurableJob job) {
+  public static Stages classifyStages(DurableJob job) {
     StageGraph graph = job.getGraph();
-    BitSet dispensable = new BitSet();
-    // The stages that may still run tasks, now or after a loss, and the outputs still to publish.
+    Stages result = new Stages(new BitSet(), new BitSet());
+    // After the last task nothing is read, so nothing can be rolled back.
+    boolean hasTasks =
+        job.getStages().stream().anyMatch(stage -> !stage.isShuffle() && !isFinished(stage));
+    // The stages that may still run tasks, now or after a loss, and the outputs open to a rollback.
     BitSet unsettled = new BitSet();
-    BitSet unpublished = new BitSet();
+    BitSet revocable = new BitSet();
     for (StageState stage : job.getStages().reversed()) {
       int stageId = stage.getId();
       if (!stage.isShuffle()) {
-        unpublished.set(stageId, stage.findCommit() == null);
-        unsettled.set(stageId, stage.findCommit() == null);
+        revocable.set(stageId, hasTasks && stage.findCommit() == null);
+        unsettled.set(stageId, !isFinished(stage));
       } else if (!stage.isSealed()) {
-        unsettled.set(stageId);
+        unsettled.set(stageId, hasTasks);
       } else {
         boolean checkpointed = stage.getAttempt().isFullyCheckpointed();
         // A repair could read checkpoints, but at two requests to the store for every segment.
-        boolean mayBeRead =
-            graph.getConsumers(stageId).intersects(unsettled)
-                || (!stage.isDeterministic()
-                    && !checkpointed
-                    && graph.getDescendants(stageId).intersects(unpublished));
+        boolean hasReader = graph.getConsumers(stageId).intersects(unsettled);
+        // A damaged copy downstream leads back here, and a second attempt would be a rollback.
+        boolean needsCopy =
+            (!stage.isDeterministic() || graph.isSharedAcrossCommits(stageId))
+                && graph.getDescendants(stageId).intersects(revocable);
+        boolean mayBeRead = hasReader || (needsCopy && !checkpointed && !stage.isDeterministic());
         unsettled.set(stageId, mayBeRead && !checkpointed);
-        dispensable.set(stageId, !mayBeRead);
+        result.dispensable().set(stageId, !mayBeRead);
+        result.obsolete().set(stageId, !hasReader && !needsCopy);
       }
     }
-    return dispensable;
+    return result;
+  }
+
+  private static boolean isFinished(StageState output) {
+    return output.isSealed() || output.findCommit() != null;
   }
 }

@@ -72,7 +72,7 @@ public final class CheckpointScopes {
   }
 
   public static boolean isCheckpointed(StageRuntime run) {
-    return run.replication.copied || isMandatory(run);
+    return !run.replication.abandoned && (run.replication.copied || isMandatory(run));
   }
 
   /** Returns whether a batch waits for its first copy, so that its loss causes no rollback. */
@@ -134,7 +134,7 @@ public final class CheckpointScopes {
     }
     ReplicationPolicy policy = createPolicy(job);
     for (StageRuntime run : job.getRuns()) {
-      if (run.stage.isShuffle() && run.isNeeded()) {
+      if (run.stage.isShuffle() && run.isNeeded() && !run.replication.abandoned) {
         evaluateStage(policy, run);
       }
     }
@@ -154,6 +154,7 @@ public final class CheckpointScopes {
                 run.stage.isShuffle()
                     && run.isNeeded()
                     && !run.stage.isDeterministic()
+                    && !run.replication.abandoned
                     && !isCheckpointed(run))
         .toList();
   }
@@ -194,12 +195,24 @@ public final class CheckpointScopes {
     }
     if (!run.stage.isDeterministic()) {
       protectFromRollback(policy, run);
-    } else if (measured && isNarrow(policy, run)) {
-      run.replication.narrow = true;
-      startCopying(run, "Copying the stage, because its output is small beside the job's input.");
-    } else if (measured) {
-      compareCopy(policy, run);
+    } else if (measured && fitsBudget(run)) {
+      if (isNarrow(policy, run)) {
+        run.replication.narrow = true;
+        startCopying(run, "Copying the stage, because its output is small beside the job's input.");
+      } else {
+        compareCopy(policy, run);
+      }
     }
+  }
+
+  private static boolean fitsBudget(StageRuntime run) {
+    return DefaultCopies.fitsBudget(
+        run.job.state,
+        stageId -> {
+          StageRuntime other = run.job.findRun(stageId);
+          return other != null
+              && (other.equals(run) || (isCheckpointed(other) && !other.replication.isObsolete()));
+        });
   }
 
   /** Peers die together, so they take a nondeterministic stage only if the store cannot. */

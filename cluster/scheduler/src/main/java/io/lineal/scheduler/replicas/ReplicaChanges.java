@@ -2,6 +2,7 @@ package io.lineal.scheduler.replicas;
 
 import io.lineal.core.message.BatchId;
 import io.lineal.scheduler.jobs.JobRuntime;
+import io.lineal.scheduler.jobs.StageRuntime;
 import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.RegisteredWorker;
 import java.util.ArrayList;
@@ -27,6 +28,8 @@ final class ReplicaChanges {
   final Map<Execution, Boolean> heldBatches = new LinkedHashMap<>();
 
   final List<ObsoleteFile> obsoleteFiles = new ArrayList<>();
+  final List<BatchId> obsoleteCheckpoints = new ArrayList<>();
+  final List<StageRuntime> removedRuns = new ArrayList<>();
   final Set<RegisteredWorker> fullWorkers = new LinkedHashSet<>();
 
   /** The jobs whose needs were derived again. */
@@ -36,6 +39,8 @@ final class ReplicaChanges {
     return changedSegments.isEmpty()
         && heldBatches.isEmpty()
         && obsoleteFiles.isEmpty()
+        && obsoleteCheckpoints.isEmpty()
+        && removedRuns.isEmpty()
         && fullWorkers.isEmpty()
         && changedJobs.isEmpty();
   }

@@ -62,6 +62,7 @@ public final class ReplicaMap {
   /** Forgets an attempt, at a rollback or at the job's end. One message deletes all its files. */
   public void removeStage(StageRuntime run) {
     Objects.requireNonNull(stages.remove(run)).forgetHolders();
+    changes.removedRuns.add(run);
   }
 
   public StageReplicas getStage(StageRuntime run) {
@@ -255,9 +256,12 @@ public final class ReplicaMap {
     return Collections.unmodifiableSet(getWorker(worker).uncopiedSegments);
   }
 
+  /** A delayed deletion may remove a second upload, which must not cause a rollback. */
   boolean mayRequireUpload(StageRuntime run, Segment segment, RegisteredWorker holder) {
     return run.job.checkpointMode != RecoverySettings.CheckpointMode.NEVER
         && !segment.checkpointed()
+        && !run.replication.isObsolete()
+        && (run.isRecomputable() || !run.replication.deletedCheckpoints.contains(segment.id()))
         && !getWorker(holder).uploads.containsKey(segment.id());
   }
 
@@ -286,6 +290,11 @@ public final class ReplicaMap {
   /** Records a file that is damaged, replaced or not accepted. */
   public void addObsoleteFile(JobRuntime job, RegisteredWorker worker, BatchId id) {
     changes.obsoleteFiles.add(new ReplicaChanges.ObsoleteFile(job, worker, id));
+  }
+
+  /** Records a checkpoint of a batch that is not accepted. */
+  void addObsoleteCheckpoint(BatchId id) {
+    changes.obsoleteCheckpoints.add(id);
   }
 
   public void markDiskFull(RegisteredWorker worker) {

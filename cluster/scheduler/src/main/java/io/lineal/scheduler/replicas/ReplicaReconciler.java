@@ -16,7 +16,6 @@ import io.lineal.scheduler.workers.FailureDetector;
 import io.lineal.scheduler.workers.RegisteredWorker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,9 @@ import java.util.Objects;
  * copies or frees a segment starts here.
  */
 public final class ReplicaReconciler {
+  /** Most jobs end within this time of their last task, and their cleanup deletes everything. */
+  private static final long DELETION_DELAY_MILLIS = 1000;
+
   private final Timers timers;
   private final WorkerPool workers;
   private final RunningJobs jobs;
@@ -34,6 +36,7 @@ public final class ReplicaReconciler {
   private final CopySpeeds copySpeeds;
   private final PeerCopies peerCopies;
   private final CheckpointScopes scopes;
+  private final CheckpointDeletions deletions;
   private final UploadRelays relays;
   private final CheckpointDownloads restores;
   private final AwaitedRepairs awaitedRepairs;
@@ -47,7 +50,9 @@ public final class ReplicaReconciler {
       ReplicaMap replicas,
       CopySpeeds copySpeeds,
       PeerCopies peerCopies,
-      CheckpointScopes scopes) {
+      CheckpointScopes scopes,
+      CheckpointDeletions deletions) {
+    this.deletions = deletions;
     this.restores =
         new CheckpointDownloads(config, timers, workers, detector, jobs, replicas, peerCopies);
     this.awaitedRepairs = new AwaitedRepairs(workers, jobs, replicas);
@@ -66,6 +71,8 @@ public final class ReplicaReconciler {
         changes != null;
         changes = replicas.takeChanges()) {
       deleteFiles(changes.obsoleteFiles);
+      changes.obsoleteCheckpoints.forEach(deletions::addUnacceptedBatch);
+      changes.removedRuns.forEach(deletions::deleteRemovedStage);
       changes.changedJobs.forEach(this::updateCopyTargets);
       changes.changedJobs.forEach(this::freeDispensableStages);
       changes.changedJobs.forEach(scopes::evaluateNewStages);
@@ -115,7 +122,7 @@ public final class ReplicaReconciler {
     // No stage counts as needed during a commit, although later statements may read it.
     // A stopping job adopts commits of incomplete stages, and keeps their inputs until it ends.
     boolean keepsAll = run.job.state.isPublishing() || run.job.state.findStopRequest() != null;
-    if (segment.checkpointed() || (!run.isNeeded() && !keepsAll)) {
+    if (segment.checkpointed() || run.replication.isObsolete() || (!run.isNeeded() && !keepsAll)) {
       replicas.getStage(run).freeReplica(segment, holder);
     }
   }
@@ -127,16 +134,47 @@ public final class ReplicaReconciler {
   }
 
   private void freeDispensableStages(JobRuntime job) {
-    if (!jobs.isRunning(job) || job.state.isPublishing()) {
+    if (!jobs.isRunning(job)) {
       return;
     }
-    BitSet stageIds = RetentionPolicy.findDispensableStages(job.state);
+    RetentionPolicy.Stages stages = RetentionPolicy.classifyStages(job.state);
     for (StageRuntime run : job.getRuns()) {
-      StageReplicas stage = replicas.getStage(run);
-      if (stageIds.get(run.stage.getId()) && !run.isNeeded() && stage.hasHolders()) {
-        for (Segment segment : run.attempt.getSegments()) {
-          List.copyOf(stage.getHolders(segment))
-              .forEach(holder -> freeUnlessNeeded(run, segment, holder));
+      int stageId = run.stage.getId();
+      if (!stages.obsolete().get(stageId)
+          || run.isNeeded()
+          || job.state.findStopRequest() != null) {
+        run.replication.obsoleteSinceMillis = null;
+      } else if (!run.replication.isObsolete()) {
+        run.replication.obsoleteSinceMillis = timers.getNowMillis();
+        deletions.cancelUploads(run, run.attempt.getSegments());
+        run.attempt.getSegments().forEach(replicas.getStage(run)::indexUncopiedSegment);
+      }
+      if (stages.dispensable().get(stageId) && !run.isNeeded() && !job.state.isPublishing()) {
+        freeSegments(run);
+      }
+    }
+  }
+
+  private void freeSegments(StageRuntime run) {
+    StageReplicas stage = replicas.getStage(run);
+    if (stage.hasHolders()) {
+      for (Segment segment : run.attempt.getSegments()) {
+        List.copyOf(stage.getHolders(segment))
+            .forEach(holder -> freeUnlessNeeded(run, segment, holder));
+      }
+    }
+  }
+
+  /**
+   * Deletes all copies of the obsolete stages, also those that have arrived since the last call.
+   */
+  public void freeObsoleteStages() {
+    for (JobRuntime job : jobs.getJobs()) {
+      for (StageRuntime run : job.getRuns()) {
+        Long sinceMillis = run.replication.obsoleteSinceMillis;
+        if (sinceMillis != null && timers.getNowMillis() - sinceMillis >= DELETION_DELAY_MILLIS) {
+          freeSegments(run);
+          deletions.deleteObsoleteStage(run);
         }
       }
     }
@@ -173,7 +211,7 @@ public final class ReplicaReconciler {
   private void copySegment(StageRuntime run, Segment segment, boolean justAccepted) {
     StageReplicas stage = replicas.getStage(run);
     RegisteredWorker holder = stage.findHolder(segment);
-    if (holder == null) {
+    if (holder == null || run.replication.isObsolete()) {
       return;
     }
     BatchId id = segment.id();

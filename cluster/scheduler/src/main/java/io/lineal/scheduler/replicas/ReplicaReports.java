@@ -1,6 +1,7 @@
 package io.lineal.scheduler.replicas;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.FullStoreErrors;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
@@ -21,7 +22,7 @@ import java.util.Set;
 
 /** Records what workers report about copies of segments: their completion, failure and damage. */
 public final class ReplicaReports {
-  private static final long RETRY_DELAY_MILLIS = 1000;
+  public static final long RETRY_DELAY_MILLIS = 1000;
 
   private final SchedulerConfig config;
   private final Outbox outbox;
@@ -49,19 +50,27 @@ public final class ReplicaReports {
   }
 
   public void recordCheckpoint(RegisteredWorker worker, BatchId id) {
-    replicas.getWorker(worker).uploads.remove(id);
+    boolean wasRequired = replicas.getWorker(worker).uploads.remove(id) != null;
     replicas.getWorker(worker).lastUploadMillis = timers.getNowMillis();
     worker.recordStoreSuccess(timers.getNowMillis());
     copySpeeds.finishUpload(id, timers.getNowMillis());
     StageRuntime run = jobs.findCurrentRun(id.stage());
     Segment segment = run == null ? null : run.findAcceptedSegment(id);
-    if (run == null || segment == null || segment.checkpointed()) {
+    if (run == null || segment == null) {
+      replicas.addObsoleteCheckpoint(id);
+      return;
+    }
+    // A late or repeated report may concern the objects that are being deleted.
+    if (segment.checkpointed()
+        || (!wasRequired && run.replication.deletedCheckpoints.contains(id))) {
       return;
     }
     changeCheckpoint(run, segment, true);
     for (RegisteredWorker holder : replicas.getStage(run).getHolders(segment)) {
       WorkerReplicas.Upload upload = replicas.getWorker(holder).uploads.remove(id);
-      if (upload != null && upload.lastError != null) {
+      if (upload != null
+          && upload.lastError != null
+          && !FullStoreErrors.isFullStore(upload.lastError)) {
         run.job.exclusions.tryExcludeWorker(holder, upload.lastError);
       }
     }
@@ -77,8 +86,10 @@ public final class ReplicaReports {
       return;
     }
     StageRuntime run = jobs.getHeldRun(id);
-    run.job.setLastError(
-        "a checkpoint on worker " + worker.getId() + " failed: " + failure.message());
+    if (!FullStoreErrors.isFullStore(failure.message())) {
+      run.job.setLastError(
+          "a checkpoint on worker " + worker.getId() + " failed: " + failure.message());
+    }
     if (failure.code() == ErrorCode.SEGMENT_UNAVAILABLE) {
       replicas.getStage(run).discardReplica(run.getHeldSegment(id), worker);
       return;
@@ -145,14 +156,19 @@ public final class ReplicaReports {
     if (!run.job.exclusions.containsQuorum(stage.addDamageReporter(segment, reporter))) {
       return false;
     }
-    stage.removeDamageReporters(segment.id());
     announceDamage(run, segment, "in the store");
-    changeCheckpoint(run, segment, false);
+    dropCheckpoint(run, segment);
     run.job
         .getRuns()
         .forEach(other -> other.failures.forgetFailures(ErrorCode.SEGMENT_UNAVAILABLE));
-    run.job.markChanged();
     return true;
+  }
+
+  /** Stops counting a segment's checkpoint as a copy. */
+  void dropCheckpoint(StageRuntime run, Segment segment) {
+    replicas.getStage(run).removeDamageReporters(segment.id());
+    changeCheckpoint(run, segment, false);
+    run.job.markChanged();
   }
 
   /** The reader or the network may have corrupted what it read, so only the holder decides. */

@@ -293,7 +293,7 @@ public final class StageReplicas {
     }
   }
 
-  private void indexUncopiedSegment(Segment segment) {
+  void indexUncopiedSegment(Segment segment) {
     if (!run.needsCopies()) {
       return;
     }
@@ -301,6 +301,8 @@ public final class StageReplicas {
     for (RegisteredWorker holder : segmentHolders) {
       Set<BatchId> ids = map.getWorker(holder).uncopiedSegments;
       if (segment.checkpointed()
+          || run.replication.isObsolete()
+          || run.replication.abandoned
           || (peersAllowed
               && segmentHolders.stream()
                   .anyMatch(peer -> !peer.equals(holder) && peer.isServing()))) {

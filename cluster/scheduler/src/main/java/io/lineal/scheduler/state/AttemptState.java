@@ -41,6 +41,7 @@ public final class AttemptState {
   private long sealTimeMillis;
   private int acceptedTaskCount;
   private int checkpointedTaskCount;
+  private int maxCheckpointedTaskCount;
   private long rowCount;
   private BatchMetrics metrics = BatchMetrics.ZERO;
 
@@ -126,6 +127,7 @@ public final class AttemptState {
   void setCheckpoint(TaskRange tasks, boolean readable) {
     Segment segment = Objects.requireNonNull(segments.get(tasks.start()));
     checkpointedTaskCount += readable ? tasks.getTaskCount() : -tasks.getTaskCount();
+    maxCheckpointedTaskCount = Math.max(maxCheckpointedTaskCount, checkpointedTaskCount);
     segments.put(tasks.start(), segment.withCheckpoint(readable));
   }
 
@@ -212,6 +214,11 @@ public final class AttemptState {
 
   public int getCheckpointedTaskCount() {
     return checkpointedTaskCount;
+  }
+
+  /** Returns the most tasks that had a checkpoint at once, which no deletion lowers. */
+  public int getMaxCheckpointedTaskCount() {
+    return maxCheckpointedTaskCount;
   }
 
   /** Returns the skew splits by task index. */

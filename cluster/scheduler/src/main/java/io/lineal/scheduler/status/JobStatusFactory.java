@@ -153,7 +153,8 @@ public final class JobStatusFactory {
         activity.runningTaskCount(),
         stage.getAttemptNumber(),
         stage.getRecomputedTaskCount(),
-        attempt != null && 2L * attempt.getCheckpointedTaskCount() > attempt.getAcceptedTaskCount(),
+        attempt != null
+            && 2L * attempt.getMaxCheckpointedTaskCount() > attempt.getAcceptedTaskCount(),
         attempt != null ? attempt.getRowCount() : 0,
         attempt != null ? attempt.getMetrics().outputBytes() : 0,
         metrics.shuffleReadBytes(),

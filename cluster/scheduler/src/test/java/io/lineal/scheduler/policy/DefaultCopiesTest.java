@@ -39,13 +39,7 @@ class DefaultCopiesTest {
   @ParameterizedTest
   @CsvSource({"300, false", "100, true"})
   void heavyFirstPartitionDoesNotMakeItsProducerNarrow(long shuffleBytes, boolean isNarrow) {
-    List<StagePlan> stages =
-        List.of(
-            createStage(1, List.of()), createStage(2, List.of(new StageInput(1, false, false))));
-    JobPlan plan = new JobPlan("", stages, Settings.DEFAULT, 0, List.of());
-    jobs.applyRecord(
-        new LogRecord.JobSubmitted(
-            JOB_ID, new JobSubmission(JOB_ID, null, plan, "file:///", 0, "", JobMetadata.NONE)));
+    DurableJob job = submitJob();
     acceptBatch(
         1, List.of(), TASK_COUNT, new BatchMetrics(0, 0, 0, 0, 1000, 0, shuffleBytes, 0, 0));
     acceptBatch(
@@ -53,9 +47,36 @@ class DefaultCopiesTest {
         List.of(new StageAttempt(JOB_ID, 1, 1)),
         1,
         new BatchMetrics(0, 0, 0, 0, 0, shuffleBytes / 2, 0, 0, 0));
-    DurableJob job = Objects.requireNonNull(jobs.findRunningJob(JOB_ID));
 
     assertThat(DefaultCopies.isNarrowStage(job, 1, _ -> false)).isEqualTo(isNarrow);
+  }
+
+  /** The default budget is five times the 1,000 scanned bytes. */
+  @ParameterizedTest
+  @CsvSource({"2500, true", "2501, false"})
+  void copiesShareOneBudget(long shuffleBytes, boolean fitsBoth) {
+    DurableJob job = submitJob();
+    acceptBatch(
+        1, List.of(), TASK_COUNT, new BatchMetrics(0, 0, 0, 0, 1000, 0, shuffleBytes, 0, 0));
+    acceptBatch(
+        2,
+        List.of(new StageAttempt(JOB_ID, 1, 1)),
+        1,
+        new BatchMetrics(0, 0, 0, 0, 0, 0, 2500 / TASK_COUNT, 0, 0));
+
+    assertThat(DefaultCopies.fitsBudget(job, _ -> true)).isEqualTo(fitsBoth);
+    assertThat(DefaultCopies.fitsBudget(job, stageId -> stageId == 2)).isTrue();
+  }
+
+  private DurableJob submitJob() {
+    List<StagePlan> stages =
+        List.of(
+            createStage(1, List.of()), createStage(2, List.of(new StageInput(1, false, false))));
+    JobPlan plan = new JobPlan("", stages, Settings.DEFAULT, 0, List.of());
+    jobs.applyRecord(
+        new LogRecord.JobSubmitted(
+            JOB_ID, new JobSubmission(JOB_ID, null, plan, "file:///", 0, "", JobMetadata.NONE)));
+    return Objects.requireNonNull(jobs.findRunningJob(JOB_ID));
   }
 
   private void acceptBatch(

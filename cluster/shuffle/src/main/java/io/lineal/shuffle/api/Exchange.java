@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -150,6 +151,10 @@ public final class Exchange implements AutoCloseable {
     return segment == null;
   }
 
+  public void cancelCheckpoints(List<BatchId> ids) {
+    uploads.cancelRequests(Set.copyOf(ids)::contains);
+  }
+
   public void deleteSegment(BatchId id) {
     segments.deleteSegment(id);
   }
@@ -190,7 +195,7 @@ public final class Exchange implements AutoCloseable {
   }
 
   void discardStages(Predicate<StageAttempt> filter) {
-    uploads.cancelRequests(filter);
+    uploads.cancelRequests(id -> filter.test(id.stage()));
     memoryCopies.forgetStages(filter);
     segments.deleteSegments(filter);
     server.removeStages(filter);

@@ -1,6 +1,7 @@
 package io.lineal.storage.file;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.FullStoreErrors;
 import io.lineal.core.error.LinealException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -27,7 +28,12 @@ final class FileErrors {
         || reason.contains("File name too long")) {
       return new LinealException(ErrorCode.INVALID_ARGUMENT, message + "; check the path", cause);
     }
-    return new LinealException(ErrorCode.STORE_UNAVAILABLE, message, cause);
+    boolean isFull =
+        reason.contains("No space left on device") || reason.contains("Disk quota exceeded");
+    return new LinealException(
+        ErrorCode.STORE_UNAVAILABLE,
+        isFull ? FullStoreErrors.formatMessage(message) : message,
+        cause);
   }
 
   /** Returns whether the error means that no file has the path. */

@@ -1,6 +1,7 @@
 package io.lineal.storage.s3;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.FullStoreErrors;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.DelegatedAccess;
 import io.lineal.storage.ObjectArchivedException;
@@ -42,11 +43,13 @@ final class S3Retrier {
           "RequestTimeTooSkewed",
           "ExpiredToken",
           "TokenRefreshRequired",
-          // The full quotas of MinIO and Ceph have the statuses 400 and 403.
-          "XMinioAdminBucketQuotaExceeded",
-          "QuotaExceeded",
           // A bucket that KMS encrypts can report throttling with status 400.
           "KMS.ThrottlingException");
+
+  /** The full quotas of MinIO and Ceph have the statuses 400 and 403, and full disks 507. */
+  private static final Set<String> QUOTA_ERROR_CODES =
+      Set.of("XMinioAdminBucketQuotaExceeded", "QuotaExceeded");
+
   private static final long FIRST_DELAY_MILLIS = 10;
   private static final long MAX_DELAY_MILLIS = 2000;
 
@@ -128,6 +131,16 @@ final class S3Retrier {
                   .formatted(operation, location),
               e);
         }
+        // The leader frees space once it hears of this, so a full store gets only brief retries.
+        if (e instanceof S3Exception response
+            && isFullStore(response)
+            && (delayMillis == MAX_DELAY_MILLIS || System.nanoTime() - deadlineNanos > 0)) {
+          throw new LinealException(
+              code,
+              FullStoreErrors.formatMessage(
+                  "S3 %s of %s failed: %s".formatted(operation, location, describeFailure(e))),
+              e);
+        }
         if (code != ErrorCode.STORE_UNAVAILABLE
             || System.nanoTime() - deadlineNanos > 0
             || !sleepWithJitter(delayMillis)) {
@@ -152,6 +165,10 @@ final class S3Retrier {
     return response.statusCode() == 404 && !getErrorCode(response).isEmpty();
   }
 
+  private static boolean isFullStore(S3Exception response) {
+    return response.statusCode() == 507 || QUOTA_ERROR_CODES.contains(getErrorCode(response));
+  }
+
   static String getErrorCode(S3Exception response) {
     return response.awsErrorDetails() == null
         ? ""
@@ -165,6 +182,7 @@ final class S3Retrier {
           : ErrorCode.STORE_UNAVAILABLE;
     }
     if (response.isThrottlingException()
+        || isFullStore(response)
         || TRANSIENT_ERROR_CODES.contains(getErrorCode(response))) {
       return ErrorCode.STORE_UNAVAILABLE;
     }

@@ -80,16 +80,31 @@ public final class InvariantChecker {
     if (attempt == null || attempt.rolledBack || job.ended) {
       throw new Violation("Invariant 1: accepted " + batch + " of an attempt that is not current");
     }
-    int stageId = batch.stage().stageId();
-    boolean deterministic =
-        Objects.requireNonNull(job.plan).getStage(stageId).determinism()
-                == Determinism.DETERMINISTIC
-            && !job.reclassifiedStageIds.contains(stageId);
     Violation.checkThat(
-        deterministic
+        isDeterministic(job, batch.stage().stageId())
             || attempt.acceptedTasks.get(batch.tasks().start(), batch.tasks().end()).isEmpty(),
         "Invariant 4: %s replaced a segment of a nondeterministic attempt",
         batch);
+  }
+
+  private static boolean isDeterministic(LogModel.Job job, int stageId) {
+    return Objects.requireNonNull(job.plan).getStage(stageId).determinism()
+            == Determinism.DETERMINISTIC
+        && !job.reclassifiedStageIds.contains(stageId);
+  }
+
+  /** Only a checkpoint that can be recomputed may be deleted while the durable log lists it. */
+  public void checkCheckpointDeletion(BatchId segment) {
+    LogModel.Job job = durable.findJob(segment.stage().jobId());
+    LogModel.Attempt attempt = durable.findAttempt(segment.stage());
+    Violation.checkThat(
+        job == null
+            || attempt == null
+            || attempt.rolledBack
+            || !attempt.checkpoints.contains(segment)
+            || isDeterministic(job, segment.stage().stageId()),
+        "Invariant 7: deleted the checkpoint of %s, which the durable log lists",
+        segment);
   }
 
   /** The rollback set is closed under started consumers, and never races with a commit. */
@@ -121,6 +136,8 @@ public final class InvariantChecker {
                 && (run.goal() == Command.RunTransaction.Goal.STOP
                     || job.startedCommitCount > run.index());
           }
+          case Command.DeleteCheckpoints deletion ->
+              durable.findJob(deletion.job().jobId()) != null;
           case Command.PublishIntent _ -> false;
           case Command.AnnounceJobEnd announce -> hasEnded(announce.job().status().jobId());
           case Command.WriteHistory write -> hasEnded(write.job().status().jobId());

@@ -25,6 +25,8 @@ final class LogModel {
     /** The accepted batches of which no task was accepted again since. */
     final Set<BatchId> currentBatches = new HashSet<>();
 
+    final Set<BatchId> checkpoints = new HashSet<>();
+
     int taskCount;
     boolean rolledBack;
 
@@ -71,6 +73,13 @@ final class LogModel {
         if (attempt.isSealed()) {
           job.everSealedStageIds.add(batch.stage().stageId());
         }
+      }
+      case LogRecord.CheckpointChanged changed -> {
+        Attempt attempt = Objects.requireNonNull(attempts.get(changed.segment().stage()));
+        var _ =
+            changed.readable()
+                ? attempt.checkpoints.add(changed.segment())
+                : attempt.checkpoints.remove(changed.segment());
       }
       case LogRecord.RolledBack rollback -> {
         for (int stageId : rollback.stageIds()) {

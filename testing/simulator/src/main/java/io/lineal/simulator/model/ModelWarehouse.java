@@ -65,6 +65,34 @@ final class ModelWarehouse implements ModelTables.Contents {
     return getObjects(segment.stage().jobId()).get(world.getSegmentKey(segment));
   }
 
+  private static Stream<ProducedData> streamCheckpoints(Map<Object, ProducedData> objects) {
+    return objects.entrySet().stream()
+        .filter(entry -> !(entry.getKey() instanceof String))
+        .map(Map.Entry::getValue);
+  }
+
+  int countCheckpointTasks() {
+    return objectsByJob.values().stream()
+        .flatMap(ModelWarehouse::streamCheckpoints)
+        .mapToInt(checkpoint -> checkpoint.getBatch().tasks().getTaskCount())
+        .sum();
+  }
+
+  /** Returns the existing checkpoints that the command names. */
+  List<BatchId> listCheckpoints(Command.DeleteCheckpoints command) {
+    return streamCheckpoints(getObjects(command.job().jobId()))
+        .map(ProducedData::getBatch)
+        .filter(id -> command.executionIds().contains(id.executionId()))
+        .toList();
+  }
+
+  void deleteCheckpoints(Command.DeleteCheckpoints command) {
+    for (BatchId id : listCheckpoints(command)) {
+      getObjects(command.job().jobId()).remove(world.getSegmentKey(id));
+      world.countEvent(Counter.DELETED_CHECKPOINT);
+    }
+  }
+
   /** Deletes each checkpoint with a probability. */
   void damageCheckpoints(double probability) {
     for (Map<Object, ProducedData> objects : objectsByJob.values()) {

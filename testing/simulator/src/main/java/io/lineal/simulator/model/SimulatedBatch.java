@@ -318,6 +318,13 @@ final class SimulatedBatch {
         new ProducedData(
             assignment, inputs, plan.isRandom(stageId) ? world.random.nextLong() : 0, plan.plan());
     OutputFiles files;
+    if (assignment.outputDirectory() != null && world.capacity.refusesWrite()) {
+      worker.finishBatch(
+          id,
+          new WorkerMessage.BatchFailed(
+              id, ErrorCode.STORE_UNAVAILABLE, StoreCapacity.ERROR_MESSAGE, createMetrics()));
+      return;
+    }
     if (assignment.outputDirectory() != null) {
       // A restored log repeats execution ids, so real names have a random part.
       String uri =

@@ -240,6 +240,11 @@ public final class SimulatedCoordinator {
   }
 
   private void appendRecords(List<LogRecord> records, byte[] payload, byte @Nullable [] snapshot) {
+    if (world.capacity.refusesLogEntry()) {
+      handleEvent(new Event.LogRefused(StoreCapacity.ERROR_MESSAGE));
+      process.scheduleAction(RETRY_DELAY_MILLIS, () -> appendRecords(records, payload, snapshot));
+      return;
+    }
     runWithRetry(
         () -> {
           log.appendEntry(payload);
@@ -296,7 +301,19 @@ public final class SimulatedCoordinator {
       case Command.CheckVolumes check -> checkVolumes(check);
       case Command.RunTransaction run ->
           runInBackground(
-              () -> committer.runTransaction(run), () -> committer.repeatTransaction(run));
+              () ->
+                  run.goal() == Command.RunTransaction.Goal.COMMIT && world.capacity.refusesWrite()
+                      ? new Event.TransactionInterrupted(
+                          run.job().jobId(), run.requestId(), StoreCapacity.ERROR_MESSAGE, false)
+                      : committer.runTransaction(run),
+              () -> committer.repeatTransaction(run));
+      case Command.DeleteCheckpoints deletion -> {
+        if (world.checkInvariants && equals(world.findLeader())) {
+          world.warehouse.listCheckpoints(deletion).forEach(this::checkDeletedCheckpoint);
+        }
+        process.scheduleAction(
+            world.drawDeletionMillis(), () -> world.warehouse.deleteCheckpoints(deletion));
+      }
       case Command.UpdateCatalog _ -> throw new IllegalStateException("No simulated plan has DDL");
       case Command.PublishIntent _ ->
           throw new Violation("No earlier release has logged an intent");
@@ -329,6 +346,16 @@ public final class SimulatedCoordinator {
         "Invariant 8: freed the only copy of the needed segment %s, which is intact on %s",
         id,
         holder.getId());
+  }
+
+  private void checkDeletedCheckpoint(BatchId id) {
+    checker.checkCheckpointDeletion(id);
+    Violation.checkThat(
+        !checker.isNeeded(id)
+            || world.destroyedSegments.contains(id)
+            || world.workers.stream().anyMatch(worker -> worker.findSegment(id) != null),
+        "Invariant 8: deleted the checkpoint of the needed segment %s, which no worker holds",
+        id);
   }
 
   private void checkVolumes(Command.CheckVolumes command) {

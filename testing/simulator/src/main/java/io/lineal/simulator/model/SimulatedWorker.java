@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class SimulatedWorker {
   private final Map<Object, ProducedData> segments = new LinkedHashMap<>();
   private final Map<BatchId, SimulatedBatch> batches = new LinkedHashMap<>();
   private final Map<SimulatedWorker, Long> partitionEndMillis = new HashMap<>();
+  private final Map<BatchId, Integer> cancellationCounts = new HashMap<>();
   private @Nullable ControlConnection connection;
   private long highestEpoch;
   private long diskFullUntilMillis;
@@ -180,6 +182,8 @@ public final class SimulatedWorker {
       case CoordinatorMessage.CancelBatch cancel -> dropBatches(cancel.batch()::equals);
       case CoordinatorMessage.CheckpointSegments request ->
           request.segments().forEach(this::startCheckpoint);
+      case CoordinatorMessage.CancelCheckpoints cancel ->
+          cancel.segments().forEach(id -> cancellationCounts.merge(id, 1, Integer::sum));
       case CoordinatorMessage.CopySegment copy ->
           process.scheduleAction(world.drawOperationMillis(), () -> copySegment(copy));
       case CoordinatorMessage.VerifySegment verify ->
@@ -247,23 +251,34 @@ public final class SimulatedWorker {
     return segments.get(world.getSegmentKey(id));
   }
 
-  /** An upload that has read its segment completes even if the job ends meanwhile. */
+  /** An upload that has read its segment may complete even if it is cancelled meanwhile. */
   private void startCheckpoint(BatchId id) {
     ProducedData output = findSegment(id);
+    int cancellationCount = cancellationCounts.getOrDefault(id, 0);
+    Consumer<WorkerMessage> reporter =
+        report -> {
+          if (cancellationCounts.getOrDefault(id, 0) == cancellationCount) {
+            sendMessage(report);
+          }
+        };
     process.scheduleAction(
         world.drawOperationMillis(),
         () -> {
           ErrorCode localFailure = findLocalFailure(id, true);
           if (localFailure != null) {
-            sendMessage(new WorkerMessage.CheckpointFailed(id, localFailure, "injected"));
+            reporter.accept(new WorkerMessage.CheckpointFailed(id, localFailure, "injected"));
           } else if (output == null || world.drawChance(world.faultRates.batchFailure())) {
             ErrorCode code =
                 output == null ? ErrorCode.SEGMENT_UNAVAILABLE : ErrorCode.STORE_UNAVAILABLE;
-            sendMessage(new WorkerMessage.CheckpointFailed(id, code, "injected"));
+            reporter.accept(new WorkerMessage.CheckpointFailed(id, code, "injected"));
+          } else if (world.capacity.refusesWrite()) {
+            reporter.accept(
+                new WorkerMessage.CheckpointFailed(
+                    id, ErrorCode.STORE_UNAVAILABLE, StoreCapacity.ERROR_MESSAGE));
           } else {
             world.copiedSegments.add(id);
             world.warehouse.writeObject(world.getSegmentKey(id), output);
-            sendMessage(new WorkerMessage.CheckpointSucceeded(id));
+            reporter.accept(new WorkerMessage.CheckpointSucceeded(id));
           }
         });
   }
@@ -389,6 +404,7 @@ public final class SimulatedWorker {
   /** The machine vanishes, and nobody is told. */
   public void cutPower() {
     process.stopForever();
+    segments.values().forEach(output -> world.destroyedSegments.add(output.getBatch()));
     world.workers.remove(this);
     if (connection != null) {
       connection.closeConnection(false);
@@ -446,7 +462,12 @@ public final class SimulatedWorker {
 
   /** Deletes each local segment with a probability, and all prefetched slices. */
   public void damageSegments(double probability) {
-    segments.values().removeIf(_ -> world.drawChance(probability));
+    for (ProducedData output : List.copyOf(segments.values())) {
+      if (world.drawChance(probability)) {
+        segments.remove(world.getSegmentKey(output.getBatch()));
+        world.destroyedSegments.add(output.getBatch());
+      }
+    }
     prefetches.clear();
     relayCaches.clear();
   }

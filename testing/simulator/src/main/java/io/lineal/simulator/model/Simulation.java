@@ -121,6 +121,10 @@ public final class Simulation {
     return world.commitFaults;
   }
 
+  public StoreCapacity getStoreCapacity() {
+    return world.capacity;
+  }
+
   public VirtualEventLoop getLoop() {
     return world.loop;
   }

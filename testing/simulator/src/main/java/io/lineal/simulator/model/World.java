@@ -35,6 +35,10 @@ public final class World {
   /** The segments that were ever copied to a peer or to the store. */
   final Set<BatchId> copiedSegments = new HashSet<>();
 
+  /** The segments of which a fault has destroyed a copy on a worker. */
+  final Set<BatchId> destroyedSegments = new HashSet<>();
+
+  final StoreCapacity capacity = new StoreCapacity(this);
   final long[] counts = new long[Counter.values().length];
   FaultRates faultRates = FaultRates.NONE;
   Consumer<Object> observer = _ -> {};
@@ -44,10 +48,12 @@ public final class World {
    */
   final long partitionBytes;
 
+  private final SplittableRandom deletionRandom;
   private long nextId = 1;
 
   World(long seed, RemovedProtection removedProtection, boolean checkInvariants) {
     this.random = new SplittableRandom(seed);
+    this.deletionRandom = new SplittableRandom(~seed);
     this.removedProtection = removedProtection;
     this.checkInvariants = checkInvariants;
     // Shorter timeouts than the defaults keep schedules short.
@@ -92,6 +98,11 @@ public final class World {
   /** Returns the duration of an upload, a commit step or a cleanup pass. */
   long drawOperationMillis() {
     return random.nextLong(5, drawChance(faultRates.storeError()) ? 3000 : 150);
+  }
+
+  /** Has its own generator, so that deletions leave the other draws of a seed as they are. */
+  long drawDeletionMillis() {
+    return deletionRandom.nextLong(5, deletionRandom.nextInt(10) == 0 ? 10_000 : 150);
   }
 
   /** Returns the name of a segment on a worker or in the store. */

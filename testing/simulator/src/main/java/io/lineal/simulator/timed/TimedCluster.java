@@ -254,6 +254,7 @@ public final class TimedCluster {
           Command.Reply _,
           Command.PublishIntent _,
           Command.CleanJob _,
+          Command.DeleteCheckpoints _,
           Command.WriteHistory _ -> {}
     }
   }

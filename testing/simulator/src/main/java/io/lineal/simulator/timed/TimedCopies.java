@@ -5,6 +5,8 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One worker's uploads and downloads of whole segments, as many at once as a real worker has. */
@@ -77,6 +79,13 @@ final class TimedCopies {
   void uploadSegments(CoordinatorMessage.CheckpointSegments request) {
     (request.urgent() ? urgentUploads : waitingUploads).addAll(request.segments());
     startCopies();
+  }
+
+  /** A running upload is completed. */
+  void cancelUploads(List<BatchId> segments) {
+    Set<BatchId> ids = Set.copyOf(segments);
+    urgentUploads.removeIf(ids::contains);
+    waitingUploads.removeIf(ids::contains);
   }
 
   void downloadSegment(CoordinatorMessage.CopySegment request) {

@@ -124,6 +124,7 @@ final class TimedWorker {
       case CoordinatorMessage.ProbeConnections probe -> probeConnections(probe);
       case CoordinatorMessage.StartJob start -> jobIds.add(start.jobId());
       case CoordinatorMessage.FreeSegments free -> free.segments().forEach(segments::remove);
+      case CoordinatorMessage.CancelCheckpoints cancel -> copies.cancelUploads(cancel.segments());
       default -> {}
     }
   }

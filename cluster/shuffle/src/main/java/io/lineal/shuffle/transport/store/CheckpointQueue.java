@@ -3,7 +3,6 @@ package io.lineal.shuffle.transport.store;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
-import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
 import io.lineal.core.task.DelayedTasks;
 import java.time.Duration;
@@ -111,10 +110,10 @@ public final class CheckpointQueue {
   /**
    * Cancelled requests are not answered. An object that is already being written may still appear.
    */
-  public synchronized void cancelRequests(Predicate<StageAttempt> filter) {
-    urgentRequests.removeIf(request -> filter.test(request.segment.stage()));
-    backgroundRequests.removeIf(request -> filter.test(request.segment.stage()));
-    uploads.forEach(request -> request.cancelled |= filter.test(request.segment.stage()));
+  public synchronized void cancelRequests(Predicate<BatchId> filter) {
+    urgentRequests.removeIf(request -> filter.test(request.segment));
+    backgroundRequests.removeIf(request -> filter.test(request.segment));
+    uploads.forEach(request -> request.cancelled |= filter.test(request.segment));
   }
 
   private void startUploads() {

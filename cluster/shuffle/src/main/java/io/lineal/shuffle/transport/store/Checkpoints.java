@@ -4,6 +4,7 @@ import io.lineal.core.codec.CorruptFrameException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
+import io.lineal.core.table.JobLayout;
 import io.lineal.shuffle.format.SegmentBytes;
 import io.lineal.shuffle.format.SegmentFile;
 import io.lineal.shuffle.format.SegmentIndex;
@@ -249,13 +250,6 @@ public final class Checkpoints {
     long hash = (id.executionId().sequence() * 0x9E3779B97F4A7C15L) >>> 33;
     String directory = directories.get((int) ((hash + part) % directories.size()));
     return Uris.resolveUri(
-        directory,
-        "stage-"
-            + id.stage().stageId()
-            + "-execution-"
-            + id.executionId()
-            + "-part-"
-            + part
-            + ".segment");
+        directory, JobLayout.formatCheckpointName(id.stage().stageId(), id.executionId(), part));
   }
 }
