@@ -1,5 +1,6 @@
 package io.lineal.format;
 
+import io.lineal.storage.ObjectLocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
@@ -47,7 +48,7 @@ class ShardedFileBalanceTest {
     int[] fileCounts = new int[serverCount];
     for (int index = 0; index < FILES_PER_SERVER * serverCount; index++) {
       String uri = writeFile(store, 1_800_000_000_000_000L + index * sequenceStride);
-      fileCounts[store.getServerIndex(uri)]++;
+      fileCounts[store.locateObject(uri).getServerIndex()]++;
     }
 
     // A uniform choice has a standard deviation of 7 files.
@@ -58,16 +59,23 @@ class ShardedFileBalanceTest {
   private static Store createShardedStore(int serverCount) {
     return new RecordingStore() {
       @Override
-      public void putObject(String uri, List<ByteBuffer> content) {}
-
-      @Override
-      public int getServerCount(String uri) {
-        return serverCount;
+      public String putEquivalentObject(List<String> uris, List<ByteBuffer> content) {
+        return uris.getFirst();
       }
 
       @Override
-      public int getServerIndex(String uri) {
-        return new SplittableRandom(uri.hashCode()).nextInt(serverCount);
+      public ObjectLocation locateObject(String uri) {
+        return new ObjectLocation() {
+          @Override
+          public int getServerCount() {
+            return serverCount;
+          }
+
+          @Override
+          public int getServerIndex() {
+            return new SplittableRandom(uri.hashCode()).nextInt(serverCount);
+          }
+        };
       }
     };
   }
