@@ -1,6 +1,5 @@
 package io.lineal.format;
 
-import io.lineal.storage.ObjectLocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.Column;
@@ -15,6 +14,7 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.format.output.UploadSchedule;
 import io.lineal.format.parquet.write.EncodingHistory;
+import io.lineal.storage.ObjectLocation;
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -3,7 +3,10 @@ package io.lineal.scheduler.replicas;
 import io.lineal.scheduler.jobs.JobRuntime;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRuntime;
+import io.lineal.scheduler.jobs.TaskClaims;
+import io.lineal.scheduler.workers.Execution;
 import io.lineal.scheduler.workers.WorkerPool;
+import java.util.List;
 
 /**
  * Decides whether readers wait for the recomputation of a silent or lost worker's segments, and so
@@ -41,13 +44,14 @@ final class AwaitedRepairs {
   private static boolean hasEnoughSlots(StageRuntime run) {
     return !run.claims.getClaims().isEmpty()
         && 2 * run.claims.pending.getCount() <= run.getMissingTaskCount()
-        && run.claims.getClaims().stream()
-            .allMatch(
-                claim ->
-                    claim.executions().stream()
-                        .anyMatch(
-                            execution ->
-                                execution.hasStarted() && execution.getWorker().isServing()));
+        && run.claims.getClaims().stream().allMatch(AwaitedRepairs::hasSlots);
+  }
+
+  /** The original of a queued duplicate may never end, as on a worker without the store. */
+  private static boolean hasSlots(TaskClaims.Claim claim) {
+    List<Execution> executions =
+        claim.executions().stream().filter(next -> next.getWorker().isServing()).toList();
+    return !executions.isEmpty() && executions.stream().allMatch(Execution::hasStarted);
   }
 
   /** Such a worker is slow, or has returned and deleted a segment that is partly recomputed. */

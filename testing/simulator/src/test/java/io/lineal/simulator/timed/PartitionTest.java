@@ -6,8 +6,10 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.scheduler.api.SchedulerConfig;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions that last until the job's end. All bounds are on simulated time. */
@@ -55,6 +57,33 @@ class PartitionTest {
           createCluster().addPartition(getTimeMillis(share), partition, workerCount),
           share,
           maxSlowdown);
+    }
+  }
+
+  /** Readers that await a repair hold all slots, which the duplicates of its batches need. */
+  @ParameterizedTest
+  @EnumSource(names = {"EXCEPTION_ROWS", "REALISTIC_ROWS"})
+  void repairsMoveFromAWorkerWithoutStore(JobShape shape) {
+    LongFunction<TimedCluster> clusters =
+        seed ->
+            new TimedCluster(
+                new TimedWorkload(shape, 0.1, 240, 4),
+                new Hardware(6, 10, 1e9, 5e9, 9000),
+                SchedulerConfig.DEFAULT,
+                seed);
+    double baseSeconds = runJob(clusters.apply(0)).wallSeconds();
+    int seedCount = 120;
+    for (int seed = 0; seed < seedCount; seed++) {
+      long timeMillis = (long) (1000 * baseSeconds * seed / seedCount);
+      JobStatus status =
+          runJob(
+              clusters
+                  .apply(seed)
+                  .addPartition(timeMillis, Partition.FROM_STORE, 1)
+                  .addLoss(timeMillis + 1, 2, 0, TIMEOUT_MILLIS));
+
+      assertThat(status.state()).as("seed=%d", seed).isEqualTo(JobState.SUCCEEDED);
+      assertThat(status.wallSeconds()).as("seed=%d", seed).isLessThan(3 * baseSeconds);
     }
   }
 
