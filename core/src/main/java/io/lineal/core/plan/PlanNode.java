@@ -108,10 +108,35 @@ public sealed interface PlanNode {
 
   /**
    * Emits the input columns, followed by the row of {@code scan} whose last column equals the row
-   * id. The ids of each task come from the same task of a scan of the same files.
+   * id, or by NULLs if that is NULL. The ids of each task come from the same task of a scan of the
+   * same files.
+   *
+   * @param scan ends with its row id, in ascending order
    */
-  record RowLookup(PlanNode input, int rowIdColumn, Scan scan, List<DataType> outputTypes)
+  record RowLookup(PlanNode input, int rowIdColumn, PlanNode scan, List<DataType> outputTypes)
       implements PlanNode {}
+
+  /**
+   * Emits the rows whose id is listed in {@code rowIds}, or all other rows. A listed id without a
+   * row is an error.
+   *
+   * @param input ends with its row id, in ascending order
+   * @param rowIds one column, which may repeat an id
+   * @param firstScanStageId the stage that has shuffled one row for each of {@code input}, or 0
+   */
+  record RowIdFilter(
+      PlanNode input,
+      PlanNode rowIds,
+      boolean keepsListedRows,
+      int firstScanStageId,
+      List<DataType> outputTypes)
+      implements PlanNode {}
+
+  /**
+   * Emits its input. Each task evaluates all of it, even if the consumer stops early, so that no
+   * row escapes the input's checks and errors.
+   */
+  record ReadToEnd(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
   /**
    * Like {@link RowLookup}, but each row of {@code rows} whose id is neither in the input nor in
@@ -119,7 +144,7 @@ public sealed interface PlanNode {
    * DefaultRow}.
    *
    * @param exceptionIds one column, with the ids of dropped rows, and optionally those of the input
-   * @param rows a scan with row ids, or a filter of one
+   * @param rows ends with its row id, in ascending order
    * @param firstScanStageId the stage that has shuffled one row for each of {@code rows}, or 0
    */
   record ExceptionMerge(
@@ -271,6 +296,8 @@ public sealed interface PlanNode {
       case Aggregate node -> List.of(node.input());
       case Join node -> List.of(node.probe(), node.build());
       case RowLookup node -> List.of(node.input(), node.scan());
+      case RowIdFilter node -> List.of(node.input(), node.rowIds());
+      case ReadToEnd node -> List.of(node.input());
       case Window node -> List.of(node.input());
       case TopN node -> List.of(node.input());
       case DrawKey node -> List.of(node.input());

@@ -8,7 +8,21 @@ package io.lineal.core.table;
 public final class RowIds {
   private static final int POSITION_BITS = 43;
 
+  /** The upper bits of a position are the index of its scan in a union. */
+  private static final int SCAN_POSITION_BITS = 35;
+
+  /** The positions of one further scan would include the default id. */
+  public static final int MAX_SCAN_COUNT = (1 << (POSITION_BITS - SCAN_POSITION_BITS)) - 1;
+
+  /** Selects the bits of an id that {@link #getScanOffset} sets. */
+  public static final long SCAN_MASK = getScanOffset(MAX_SCAN_COUNT);
+
   private RowIds() {}
+
+  /** Returns what a union adds to the ids of a scan, so that they are unique and still rise. */
+  public static long getScanOffset(int scanIndex) {
+    return (long) scanIndex << SCAN_POSITION_BITS;
+  }
 
   public static long createId(int taskIndex, long position) {
     return ((long) taskIndex << POSITION_BITS) + position;

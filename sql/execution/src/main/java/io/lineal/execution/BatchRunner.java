@@ -12,8 +12,8 @@ import io.lineal.execution.fusion.TaskGroups;
 import io.lineal.execution.key.FingerprintHasher;
 import io.lineal.execution.output.ClusteringWindow;
 import io.lineal.execution.output.Partitioner;
+import io.lineal.execution.output.PerTaskPartitioner;
 import io.lineal.execution.output.TaskFingerprints;
-import io.lineal.execution.output.TaskPartitioner;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Columns;
 import io.lineal.execution.runtime.Operator;
@@ -65,9 +65,7 @@ final class BatchRunner {
       for (Page rows = pages.nextPage(); rows != null; rows = pages.nextPage()) {
         Page page = removeTaskColumn(rows);
         int[] pagePartitions =
-            groups != null && partitioner instanceof TaskPartitioner byTask
-                ? assignByTaskColumn(byTask, rows)
-                : assignPartitions(taskIndex, page);
+            groups == null ? assignPartitions(taskIndex, page) : assignFusedRows(taskIndex, rows);
         addFingerprints(fingerprints, taskIndex, rows, pagePartitions);
         if (window == null) {
           writePage(page, pagePartitions);
@@ -164,13 +162,15 @@ final class BatchRunner {
     return ((LongColumn) fusedPage.getColumn(fusedPage.columns().length - 1).flatten()).values();
   }
 
-  private int[] assignByTaskColumn(TaskPartitioner byTask, Page fusedPage) {
-    resources.checkCancelled();
-    partitions = Columns.ensureLength(partitions, fusedPage.rowCount());
-    long[] taskIndexes = getTaskIndexes(fusedPage);
-    for (int row = 0; row < fusedPage.rowCount(); row++) {
-      partitions[row] = byTask.getPartition((int) taskIndexes[row]);
+  private int @Nullable [] assignFusedRows(int firstTaskIndex, Page fusedPage) {
+    Page page = removeTaskColumn(fusedPage);
+    if (!(partitioner instanceof PerTaskPartitioner perTask)) {
+      return assignPartitions(firstTaskIndex, page);
     }
+    resources.checkCancelled();
+    partitions = Columns.ensureLength(partitions, page.rowCount());
+    long[] taskIndexes = getTaskIndexes(fusedPage);
+    perTask.assignByTask(row -> (int) taskIndexes[row], page, partitions);
     return partitions;
   }
 
@@ -190,7 +190,7 @@ final class BatchRunner {
     resources.checkCancelled();
     resources.deleteSpillFiles();
     resources.setTaskIndex(taskIndex);
-    return operator.openTask(taskIndex);
+    return operator.openTask(taskIndex).runAtEnd(() -> factory.finishTask(taskIndex));
   }
 
   private int @Nullable [] assignPartitions(int taskIndex, Page page) {

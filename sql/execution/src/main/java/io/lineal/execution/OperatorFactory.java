@@ -17,6 +17,8 @@ import io.lineal.execution.join.ScanPruning;
 import io.lineal.execution.lookup.DefaultRowOperator;
 import io.lineal.execution.lookup.DuplicateCheckOperator;
 import io.lineal.execution.lookup.ExceptionMergeOperator;
+import io.lineal.execution.lookup.ReadToEndOperator;
+import io.lineal.execution.lookup.RowIdFilterOperator;
 import io.lineal.execution.partial.BypassPolicy;
 import io.lineal.execution.partial.PartialOperator;
 import io.lineal.execution.partial.Reducer;
@@ -64,6 +66,7 @@ final class OperatorFactory {
   private final TransientColumns transientColumns;
   private final @Nullable TaskGroups groups;
   private final ScanPruning scanPruning = new ScanPruning();
+  private final List<ReadToEndOperator> completeReads = new ArrayList<>();
   private final Deque<TaskBuffer> enclosingBuffers = new ArrayDeque<>();
 
   /** Not null while the tree of a {@link SubpartitionOperator} is built. */
@@ -173,6 +176,17 @@ final class OperatorFactory {
               countRows(
                   createOperator(node.rows()), node.firstScanStageId(), RowCounts.Kind.RESCAN),
               node);
+      case PlanNode.RowIdFilter node ->
+          new RowIdFilterOperator(
+              resources,
+              countRows(createInput(node), node.firstScanStageId(), RowCounts.Kind.RESCAN),
+              createOperator(node.rowIds()),
+              node,
+              transientColumns.getColumns(node).size() == node.outputTypes().size());
+      case PlanNode.ReadToEnd node -> {
+        completeReads.add(new ReadToEndOperator(createInput(node)));
+        yield completeReads.getLast();
+      }
       case PlanNode.FirstRowMark node ->
           new FirstRowMarkOperator(resources, createInput(node), node);
       case PlanNode.Speculation node ->
@@ -204,6 +218,11 @@ final class OperatorFactory {
       case PlanNode.PythonMap node -> new PythonMapOperator(python, createInput(node), node);
       case PlanNode.TaskIndex node -> new TaskIndexOperator(createInput(node));
     };
+  }
+
+  /** Called after the last page of each task. */
+  void finishTask(int taskIndex) {
+    completeReads.reversed().forEach(read -> read.finishTask(taskIndex));
   }
 
   Operator createInput(PlanNode node) {

@@ -72,7 +72,12 @@ final class TransientColumns {
         addNode(join.probe(), findProbeColumns(join, columns));
         addNode(join.build(), Set.of());
       }
-      case PlanNode.Speculation _ -> node.getInputs().forEach(input -> addNode(input, columns));
+      case PlanNode.Speculation _, PlanNode.ReadToEnd _, PlanNode.Union _ ->
+          node.getInputs().forEach(input -> addNode(input, columns));
+      case PlanNode.RowIdFilter filter -> {
+        addNode(filter.input(), columns);
+        addNode(filter.rowIds(), Set.of());
+      }
       case PlanNode.DuplicateCheck check -> {
         Set<Integer> inputColumns = new HashSet<>(columns);
         check.digest().forEach(word -> removeRetainedColumns(word, inputColumns));

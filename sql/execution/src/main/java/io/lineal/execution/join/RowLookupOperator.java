@@ -2,11 +2,13 @@ package io.lineal.execution.join;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnViews;
+import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;
+import io.lineal.core.type.DataType;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
@@ -18,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts its input by row id and merges it with a scan. The scan's strings and the input's transient
- * columns are passed on as views. The scan is read only as far as the last id.
+ * columns are passed on as views. The scan is read only from the first id that is not NULL to the
+ * last.
  */
 public final class RowLookupOperator implements Operator {
   private final Operator input;
   private final Operator scan;
+  private final List<DataType> scanTypes;
   private final int rowIdColumn;
   private final Set<Integer> transientColumns;
   private final ExternalSorter sorter;
@@ -37,6 +41,7 @@ public final class RowLookupOperator implements Operator {
     this.transientColumns = transientColumns;
     this.input = input;
     this.scan = scan;
+    scanTypes = node.scan().outputTypes();
     rowIdColumn = node.rowIdColumn();
     sorter =
         new ExternalSorter(
@@ -46,7 +51,7 @@ public final class RowLookupOperator implements Operator {
   @Override
   public PageSource openTask(int taskIndex) {
     PageSource sortedPages = sorter.sortViews(input.openTask(taskIndex));
-    return new Merge(sortedPages, scan.openTask(taskIndex));
+    return new Merge(sortedPages, PageSource.concatenate(1, _ -> scan.openTask(taskIndex)));
   }
 
   private static long[] getRowIds(Page page, int column) {
@@ -93,6 +98,9 @@ public final class RowLookupOperator implements Operator {
         inputRow = 0;
       }
       Page rows = inputPage;
+      if (rows.getColumn(rowIdColumn).isNull(inputRow)) {
+        return padNullIds(rows);
+      }
       Page scanned = seekScan(inputIds[inputRow]);
       int firstRow = inputRow;
       int count =
@@ -101,6 +109,20 @@ public final class RowLookupOperator implements Operator {
               scanIds[scanned.rowCount() - 1]);
       return selectInputRows(rows, firstRow, count)
           .appendColumns(ColumnViews.selectRows(scanned, scanRows, count).columns());
+    }
+
+    /** Emits the rows that an outer join has left without an id. They are sorted first. */
+    private Page padNullIds(Page rows) {
+      int firstRow = inputRow;
+      while (inputRow < rows.rowCount() && rows.getColumn(rowIdColumn).isNull(inputRow)) {
+        inputRow++;
+      }
+      int count = inputRow - firstRow;
+      return selectInputRows(rows, firstRow, count)
+          .appendColumns(
+              scanTypes.stream()
+                  .map(type -> ConstantColumn.createNulls(type, count))
+                  .toArray(Column[]::new));
     }
 
     /** Returns the first page of the scan that does not end before {@code rowId}. */

@@ -56,13 +56,7 @@ public final class DuplicateCheckOperator implements Operator {
     return input
         .openTask(taskIndex)
         .transformPages(page -> checkPage(page, cursor))
-        .runAtEnd(
-            () -> {
-              if (cursor.getRowId() != RowIdCursor.END) {
-                throw new IllegalStateException(
-                    "The second scan of a table has no duplicate with row id " + cursor.getRowId());
-              }
-            });
+        .runAtEnd(cursor::checkEnded);
   }
 
   private Page checkPage(Page page, RowIdCursor cursor) {

@@ -48,6 +48,13 @@ final class RowIdCursor {
     }
   }
 
+  /** Throws unless all rows were passed. A cursor stops at an id that its scan lacks. */
+  void checkEnded() {
+    if (getRowId() != END) {
+      throw new IllegalStateException("The second scan of a table lacks row id " + getRowId());
+    }
+  }
+
   void flushCopies(PageBuilder copies) {
     if (page != null) {
       copies.appendRange(page, firstUncopiedRow, row - firstUncopiedRow);

@@ -4,14 +4,21 @@ import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.table.RowIds;
+import java.util.function.IntUnaryOperator;
 
-/** Sends each row to the partition of the scan task that its row id names. */
-public record RowIdPartitioner(Partitioning.ByRowId partitioning) implements Partitioner {
+/**
+ * Sends each row to the partition of the scan task that its row id names. The rows without an id
+ * are spread by their own task.
+ */
+public record RowIdPartitioner(Partitioning.ByRowId partitioning) implements PerTaskPartitioner {
   @Override
-  public void assignPartitions(int taskIndex, Page page, int[] partitions) {
-    long[] rowIds = ((LongColumn) page.getColumn(partitioning.column()).flatten()).values();
+  public void assignByTask(IntUnaryOperator getTaskIndex, Page page, int[] partitions) {
+    LongColumn rowIds = (LongColumn) page.getColumn(partitioning.column()).flatten();
     for (int row = 0; row < page.rowCount(); row++) {
-      partitions[row] = RowIds.getTaskIndex(rowIds[row]);
+      partitions[row] =
+          rowIds.isNull(row)
+              ? getTaskIndex.applyAsInt(row) % partitioning.partitionCount()
+              : RowIds.getTaskIndex(rowIds.values()[row]);
     }
   }
 

@@ -106,6 +106,9 @@ final class OperatorFormatter {
                   formatList(node.calls(), OperatorFormatter::formatAggregate));
       case PlanNode.Join node -> formatJoin(node);
       case PlanNode.RowLookup node -> "RowLookup by $" + node.rowIdColumn();
+      case PlanNode.RowIdFilter node ->
+          "RowIdFilter " + (node.keepsListedRows() ? "keeps" : "drops") + " the listed rows";
+      case PlanNode.ReadToEnd _ -> "ReadToEnd";
       case PlanNode.ExceptionMerge node -> "ExceptionMerge by $" + node.rowIdColumn();
       case PlanNode.FirstRowMark node ->
           "FirstRowMark by %s and %s order $%d"

@@ -9,23 +9,17 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which rows of a table are exceptions. Selecting further rows changes no result, so a row
+ * Says which rows of a source are exceptions. Selecting further rows changes no result, so a row
  * with a frequent partition key is one without being compared. See journal/exception-rows.md.
  *
- * @param duplicateKeys of the rows that are equal in these columns, all but the one with the least
- *     {@code survivorOrder}, and then the least row id, are dropped; empty to drop none
- * @param speculableKeys the columns behind {@code duplicateKeys}, which may be their digests; empty
- *     if the lookup may end before it has seen every row
+ * @param rowId of the source, over whose columns all other expressions are
  * @param conditions a row for which one of them is true is an exception
  * @param closureKeys a row that equals an exception in these columns is an exception too
  * @param partitionKeys the columns and literals by which the rows meet the inputs of the matches
  * @param estimatedShare of the rows that are exceptions, from 0 to 1
  */
 public record ExceptionCriteria(
-    TableRows rows,
-    List<ColumnReference> duplicateKeys,
-    ColumnReference survivorOrder,
-    List<ColumnReference> speculableKeys,
+    ColumnReference rowId,
     List<Expression> conditions,
     List<Match> matches,
     List<ColumnReference> closureKeys,
@@ -71,14 +65,9 @@ public record ExceptionCriteria(
   }
 
   public List<Expression> getExpressions() {
-    return Lists.concat(duplicateKeys, getSelectionExpressions());
-  }
-
-  /** Returns all expressions but the duplicate keys. */
-  public List<Expression> getSelectionExpressions() {
     return Lists.flatMap(
         List.of(
-            List.of(rows.getRowId(), survivorOrder),
+            List.of(rowId),
             conditions,
             closureKeys,
             partitionKeys,

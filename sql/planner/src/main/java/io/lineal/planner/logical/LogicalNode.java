@@ -8,6 +8,7 @@ import io.lineal.core.table.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,39 +24,48 @@ public sealed interface LogicalNode {
    * @param fields the index in the table's schema of each column
    */
   record Scan(String name, Catalog.Table table, List<Integer> fields, List<ColumnReference> columns)
-      implements LogicalNode {
-    /** Stands for the row id, which only the last column can be. */
-    public static final int ROW_ID_FIELD = -1;
+      implements LogicalNode {}
 
-    public boolean hasRowId() {
-      return fields.contains(ROW_ID_FIELD);
+  /**
+   * Emits {@code sourceColumns} of a row source, which may include its row id, as {@code columns}.
+   */
+  record SourceRead(
+      RowSource source, List<ColumnReference> sourceColumns, List<ColumnReference> columns)
+      implements LogicalNode {
+    /** Returns a read of only the columns that satisfy {@code isRetained}. */
+    public SourceRead retainColumns(Predicate<ColumnReference> isRetained) {
+      List<Integer> indexes = Lists.findIndexes(columns, isRetained);
+      return new SourceRead(
+          source, Lists.select(sourceColumns, indexes), Lists.select(columns, indexes));
     }
   }
 
   /**
-   * Adds the columns of {@code scan} to each row, from the table row that {@code rowId} names.
-   * Above {@link Exceptions}, the id of a default row names all rows that are no exceptions.
+   * Adds the columns of {@code read} to each row, from the source row that {@code rowId} names.
+   * They are NULL where {@code rowId} is.
    *
-   * @param sourceRowId the column of the first scan, from which {@code rowId} derives
-   * @param columns the output, which consists of columns of the input and of the scan
+   * @param columns the output, which consists of columns of the input and of the read
+   * @param restoresRows whether the input has the default rows of the source's {@link Exceptions},
+   *     each of which is repeated for all rows of its task that are no exceptions
    */
   record RowLookup(
       LogicalNode input,
       ColumnReference rowId,
-      ColumnReference sourceRowId,
-      Scan scan,
-      List<ColumnReference> columns)
+      SourceRead read,
+      List<ColumnReference> columns,
+      boolean restoresRows)
       implements LogicalNode {}
 
   /**
-   * Emits the rows of a table that {@code criteria} selects. In place of all others it emits one
+   * Emits the rows of a source that {@code criteria} selects. In place of all others it emits one
    * default row of NULLs per scan task, from which a {@link RowLookup} restores them.
    *
+   * @param input does not rename the source's columns
    * @param others the input of each of the criteria's matches
    * @param columns the output, which consists of columns of {@code input}
    */
   record Exceptions(
-      LogicalNode input,
+      SourceRead input,
       List<LogicalNode> others,
       ExceptionCriteria criteria,
       List<ColumnReference> columns)
@@ -225,7 +235,7 @@ public sealed interface LogicalNode {
 
   default List<LogicalNode> getInputs() {
     return switch (this) {
-      case Scan _, Values _, Range _, SharedRead _ -> List.of();
+      case Scan _, Values _, Range _, SharedRead _, SourceRead _ -> List.of();
       case Join node -> List.of(node.left(), node.right());
       case Union node -> node.inputs();
       case Filter node -> List.of(node.input());
@@ -264,7 +274,8 @@ public sealed interface LogicalNode {
   default List<ColumnReference> getDefinedColumns() {
     return switch (this) {
       case Scan node -> node.columns();
-      case RowLookup node -> node.scan().columns();
+      case SourceRead node -> node.columns();
+      case RowLookup node -> node.read().columns();
       case Values node -> node.columns();
       case Range node -> List.of(node.column());
       case SharedRead node -> node.columns();
@@ -286,7 +297,7 @@ public sealed interface LogicalNode {
   /** Returns the expressions that this node evaluates, and the input columns that it examines. */
   default List<Expression> getExpressions() {
     return switch (this) {
-      case Scan _, Range _, SharedRead _, Limit _, BroadcastHint _ -> List.of();
+      case Scan _, Range _, SharedRead _, SourceRead _, Limit _, BroadcastHint _ -> List.of();
       case Values node -> Lists.flatMap(node.rows(), row -> row);
       case Filter node -> node.conjuncts();
       case Project node -> Lists.map(node.assignments(), Assignment::expression);
@@ -320,7 +331,7 @@ public sealed interface LogicalNode {
     }
     LogicalNode input = inputs.getFirst();
     return switch (this) {
-      case Scan _, Values _, Range _, SharedRead _ -> this;
+      case Scan _, Values _, Range _, SharedRead _, SourceRead _ -> this;
       case Join node -> node.with(input, inputs.get(1), node.conditions());
       case Union node -> new Union(inputs, node.inputColumns(), node.columns());
       case Filter node -> new Filter(input, node.conjuncts());
@@ -338,12 +349,16 @@ public sealed interface LogicalNode {
       case Repartition node ->
           new Repartition(input, node.keys(), node.partitionCount(), node.position());
       case Exceptions node ->
-          new Exceptions(input, inputs.subList(1, inputs.size()), node.criteria(), node.columns());
+          new Exceptions(
+              (SourceRead) input,
+              inputs.subList(1, inputs.size()),
+              node.criteria(),
+              node.columns());
       case PythonMap node ->
           new PythonMap(input, node.keys(), node.groupOrderings(), node.call(), node.columns());
       case BroadcastHint hint -> new BroadcastHint(input, hint.isEstimated());
       case RowLookup node ->
-          new RowLookup(input, node.rowId(), node.sourceRowId(), node.scan(), node.columns());
+          new RowLookup(input, node.rowId(), node.read(), node.columns(), node.restoresRows());
     };
   }
 

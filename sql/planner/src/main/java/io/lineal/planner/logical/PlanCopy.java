@@ -74,6 +74,9 @@ public record PlanCopy(LogicalNode plan, Map<ColumnReference, ColumnReference> c
               column.apply(node.column()));
       case SharedRead node ->
           new SharedRead(node.source(), node.sourceColumns(), columns.apply(node.columns()));
+      case LogicalNode.SourceRead node ->
+          new LogicalNode.SourceRead(
+              node.source(), node.sourceColumns(), columns.apply(node.columns()));
       case Filter node -> new Filter(node.input(), expressions.apply(node.conjuncts()));
       case Project node ->
           Plans.renameColumns(

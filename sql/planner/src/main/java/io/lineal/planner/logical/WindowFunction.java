@@ -53,11 +53,20 @@ public record WindowFunction(
 
   /** Like {@link #createRowNumber}, with a BIGINT result. */
   public static WindowFunction createRunningCount(ColumnRegistry registry) {
+    return createCount(registry, false);
+  }
+
+  /** Counts the rows of the partition up to the last peer of the current row. */
+  public static WindowFunction createPeerCount(ColumnRegistry registry) {
+    return createCount(registry, true);
+  }
+
+  private static WindowFunction createCount(ColumnRegistry registry, boolean rangeFrame) {
     return new WindowFunction(
         registry.createResult(DataType.BIGINT, List.of(), SourcePosition.NONE),
         "count",
         List.of(),
-        false,
+        rangeFrame,
         new Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, 0, null),
         new Bound(WindowCall.BoundKind.CURRENT_ROW, 0, null),
         false,

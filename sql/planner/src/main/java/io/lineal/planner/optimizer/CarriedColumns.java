@@ -1,8 +1,6 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.core.file.FileFormat;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
@@ -14,17 +12,17 @@ import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Repartition;
-import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.statistics.Estimate;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the columns of a plan that are unchanged values of one row of a Parquet table. */
@@ -34,16 +32,20 @@ final class CarriedColumns {
    *
    * @param inputIndexes the input to follow at each operator
    */
-  record Route(List<Integer> inputIndexes, Scan scan) {}
+  record Route(List<Integer> inputIndexes, RowSource source) {}
 
   private record Source(Route route, int field) {}
 
-  private CarriedColumns() {}
+  private final Function<LogicalNode, @Nullable RowSource> findSource;
+
+  CarriedColumns(Function<LogicalNode, @Nullable RowSource> findSource) {
+    this.findSource = findSource;
+  }
 
   /**
    * Returns the route of the most bytes with its columns by table field, or null if none exists.
    */
-  static Map.@Nullable Entry<Route, Map<Integer, ColumnReference>> findWidestRoute(
+  Map.@Nullable Entry<Route, Map<Integer, ColumnReference>> findWidestRoute(
       LogicalNode plan, Estimate size) {
     return findRoutes(plan).entrySet().stream()
         .filter(entry -> !repeatsRows(entry.getKey(), size))
@@ -52,7 +54,7 @@ final class CarriedColumns {
   }
 
   /** Returns each route with its columns by table field. */
-  static Map<Route, Map<Integer, ColumnReference>> findRoutes(LogicalNode plan) {
+  Map<Route, Map<Integer, ColumnReference>> findRoutes(LogicalNode plan) {
     Map<ColumnReference, Source> sources = new LinkedHashMap<>();
     traceColumns(plan, Lists.zipToMap(plan.getColumns(), plan.getColumns()), List.of(), sources);
     Map<Route, Map<Integer, ColumnReference>> columnsByRoute = new LinkedHashMap<>();
@@ -66,13 +68,17 @@ final class CarriedColumns {
 
   /** A lookup in a dimension table would send all rows of a frequent key to one task. */
   private static boolean repeatsRows(Route route, Estimate size) {
-    return size.rowCount() > 2.0 * route.scan().table().estimateRowCount();
+    return size.rowCount()
+        > 2.0
+            * RowSource.listScans(route.source().getPlan()).stream()
+                .mapToLong(scan -> scan.table().estimateRowCount())
+                .sum();
   }
 
   /**
    * @param aliases for each traced column, the column of {@code plan} that has its value
    */
-  private static void traceColumns(
+  private void traceColumns(
       LogicalNode plan,
       Map<ColumnReference, ColumnReference> aliases,
       List<Integer> route,
@@ -80,8 +86,16 @@ final class CarriedColumns {
     if (aliases.isEmpty()) {
       return;
     }
-    if (plan instanceof Scan scan) {
-      addSources(scan, aliases, route, sources);
+    RowSource source = findSource.apply(plan);
+    if (source != null) {
+      // A source that is the whole plan has no shuffle to avoid.
+      if (!route.isEmpty() || source.hasSelection()) {
+        aliases.forEach(
+            (column, alias) ->
+                sources.put(
+                    column,
+                    new Source(new Route(route, source), source.getColumns().indexOf(alias))));
+      }
       return;
     }
     List<LogicalNode> inputs =
@@ -92,22 +106,6 @@ final class CarriedColumns {
       inputAliases.values().retainAll(passed.keySet());
       inputAliases.replaceAll((_, alias) -> passed.getOrDefault(alias, alias));
       traceColumns(inputs.get(i), inputAliases, Lists.append(route, i), sources);
-    }
-  }
-
-  /** Text files would be parsed twice. A scan that is the whole plan has no shuffle to avoid. */
-  private static void addSources(
-      Scan scan,
-      Map<ColumnReference, ColumnReference> aliases,
-      List<Integer> inputIndexes,
-      Map<ColumnReference, Source> sources) {
-    if (!inputIndexes.isEmpty()
-        && scan.table().planScan(List.of(), Expressions.FALSE).format() == FileFormat.PARQUET) {
-      Route route = new Route(inputIndexes, scan);
-      Map<ColumnReference, Integer> fields = Lists.zipToMap(scan.columns(), scan.fields());
-      aliases.forEach(
-          (column, alias) ->
-              sources.put(column, new Source(route, Objects.requireNonNull(fields.get(alias)))));
     }
   }
 

@@ -113,9 +113,10 @@ final class ColumnPruner {
           new RowLookup(
               node.input(),
               node.rowId(),
-              node.sourceRowId(),
-              (Scan) pruneDefinitions(node.scan(), required),
-              Lists.filter(node.columns(), required::contains));
+              node.read().retainColumns(required::contains),
+              Lists.filter(node.columns(), required::contains),
+              node.restoresRows());
+      case LogicalNode.SourceRead node -> node.retainColumns(required::contains);
       case LogicalNode.Exceptions node ->
           new LogicalNode.Exceptions(
               node.input(),

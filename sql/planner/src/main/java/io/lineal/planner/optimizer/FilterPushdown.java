@@ -80,6 +80,7 @@ record FilterPushdown(ExpressionFactory factory) {
           Limit _,
           TopN _,
           LogicalNode.PythonMap _,
+          LogicalNode.SourceRead _,
           LogicalNode.RowLookup _,
           LogicalNode.Exceptions _ ->
           pushOnColumns(plan, Predicates.orderByCost(conjuncts), List.of());

@@ -2,7 +2,6 @@ package io.lineal.planner.optimizer;
 
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
-import io.lineal.core.type.DataType;
 import io.lineal.planner.exceptions.ExceptionRule;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;
@@ -16,19 +15,23 @@ import io.lineal.planner.logical.LogicalNode.Limit;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.LogicalNode.RowLookup;
-import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.SourceRead;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.optimizer.CarriedColumns.Route;
 import io.lineal.planner.statistics.Estimator;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +40,10 @@ import org.jspecify.annotations.Nullable;
  * journal/late-materialization.md.
  */
 public final class LateMaterialization {
-  /** A plan that also emits, as {@code rowId}, the column {@code scanRowId} of a scan below it. */
-  private record Identified(LogicalNode plan, ColumnReference rowId, ColumnReference scanRowId) {
+  /** A plan that also emits the row id of a source below it. */
+  private record Identified(LogicalNode plan, ColumnReference rowId) {
     Identified withPlan(LogicalNode newPlan, ColumnReference newRowId) {
-      return new Identified(newPlan, newRowId, scanRowId);
+      return new Identified(newPlan, newRowId);
     }
   }
 
@@ -50,6 +53,21 @@ public final class LateMaterialization {
   private final ExpressionFactory factory;
   private final Map<SharedRoute, Identified> identifiedPlans = new HashMap<>();
   private final Map<ColumnReference, KeyDigests.GroupSource> groupSources = new HashMap<>();
+
+  private final Map<LogicalNode, Optional<RowSource>> sources = new IdentityHashMap<>();
+  private final CarriedColumns carriedColumns = new CarriedColumns(this::findSource);
+  private boolean allowsSelections;
+
+  private @Nullable RowSource findSource(LogicalNode plan) {
+    if (plan instanceof SourceRead read) {
+      return read.source();
+    }
+    return sources
+        .computeIfAbsent(
+            plan, _ -> Optional.ofNullable(RowSource.matchPlan(plan, registry, factory)))
+        .filter(source -> allowsSelections || !source.hasSelection())
+        .orElse(null);
+  }
 
   public LateMaterialization(ColumnRegistry registry, ExpressionFactory factory) {
     this.registry = registry;
@@ -76,13 +94,14 @@ public final class LateMaterialization {
   /** Like {@link #rewriteOutputs}, but returns null unless {@link ExceptionRule} applies too. */
   public @Nullable List<QueryOutput> rewriteWithExceptions(
       List<QueryOutput> outputs, long broadcastThreshold) {
+    allowsSelections = true;
     List<QueryOutput> late = addLookups(outputs, new Estimator());
     if (late == null) {
       return null;
     }
     KeyDigests digests = new KeyDigests(registry, new Estimator(), groupSources, false);
     List<QueryOutput> rewritten =
-        new ExceptionRule(registry, factory, broadcastThreshold, digests::replaceAllKeys)
+        new ExceptionRule(registry, factory, broadcastThreshold)
             .rewriteOutputs(ColumnPruner.pruneOutputs(late));
     return Plans.listAllNodes(Lists.map(rewritten, QueryOutput::plan)).stream()
             .anyMatch(LogicalNode.Exceptions.class::isInstance)
@@ -108,23 +127,20 @@ public final class LateMaterialization {
       return input == null ? null : plan.withInputs(List.of(input));
     }
     Map.Entry<Route, Map<Integer, ColumnReference>> widest =
-        CarriedColumns.findWidestRoute(plan, estimator.estimateSize(plan));
+        carriedColumns.findWidestRoute(plan, estimator.estimateSize(plan));
     if (widest == null) {
       return null;
     }
     Identified input = addRowId(plan, widest.getKey().inputIndexes());
-    return new RowLookup(
-        input.plan(), input.rowId(), input.scanRowId(), createScan(widest), plan.getColumns());
+    return new RowLookup(input.plan(), input.rowId(), createRead(widest), plan.getColumns(), false);
   }
 
-  private static Scan createScan(Map.Entry<Route, Map<Integer, ColumnReference>> carried) {
-    Scan scan = carried.getKey().scan();
-    Map<Integer, ColumnReference> columnsByField = carried.getValue();
-    return new Scan(
-        scan.name(),
-        scan.table(),
-        List.copyOf(columnsByField.keySet()),
-        List.copyOf(columnsByField.values()));
+  private static SourceRead createRead(Map.Entry<Route, Map<Integer, ColumnReference>> carried) {
+    RowSource source = carried.getKey().source();
+    return new SourceRead(
+        source,
+        Lists.select(source.getColumns(), carried.getValue().keySet()),
+        List.copyOf(carried.getValue().values()));
   }
 
   private static boolean isArranged(LogicalNode plan) {
@@ -137,8 +153,11 @@ public final class LateMaterialization {
   }
 
   private Identified addRowId(LogicalNode plan, List<Integer> route) {
-    if (plan instanceof Scan scan) {
-      return addRowIdToScan(scan);
+    if (route.isEmpty()) {
+      RowSource source = Objects.requireNonNull(findSource(plan));
+      return new Identified(
+          source.createRead(Lists.append(source.getColumns(), source.getRowId())),
+          source.getRowId());
     }
     List<Integer> remainingRoute = route.subList(1, route.size());
     if (plan instanceof SharedRead read) {
@@ -158,21 +177,6 @@ public final class LateMaterialization {
       case Aggregate aggregate -> addRowIdToAggregate(aggregate, input, route);
       case LogicalNode other -> input.withPlan(other, rowId);
     };
-  }
-
-  private Identified addRowIdToScan(Scan scan) {
-    if (scan.hasRowId()) {
-      return new Identified(scan, scan.columns().getLast(), scan.columns().getLast());
-    }
-    ColumnReference rowId = registry.createColumn("", DataType.BIGINT, List.of());
-    return new Identified(
-        new Scan(
-            scan.name(),
-            scan.table(),
-            Lists.append(scan.fields(), Scan.ROW_ID_FIELD),
-            Lists.append(scan.columns(), rowId)),
-        rowId,
-        rowId);
   }
 
   private Identified addRowIdToSharedRead(SharedRead read, List<Integer> route) {
@@ -203,13 +207,13 @@ public final class LateMaterialization {
     Aggregation leastRowId =
         factory.createAggregation(
             registry, "min", List.of(input.rowId()), null, SourcePosition.NONE);
-    Scan keyScan =
-        createScan(
-            CarriedColumns.findRoutes(aggregate).entrySet().stream()
+    SourceRead keys =
+        createRead(
+            carriedColumns.findRoutes(aggregate).entrySet().stream()
                 .filter(entry -> entry.getKey().inputIndexes().equals(route))
                 .findFirst()
                 .orElseThrow());
-    groupSources.put(leastRowId.column(), new KeyDigests.GroupSource(input.scanRowId(), keyScan));
+    groupSources.put(leastRowId.column(), new KeyDigests.GroupSource(keys));
     return input.withPlan(
         new Aggregate(
             aggregate.input(),

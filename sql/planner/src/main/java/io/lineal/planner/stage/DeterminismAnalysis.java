@@ -115,6 +115,8 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
           PlanNode.ShuffleRead _,
           PlanNode.BroadcastRead _,
           PlanNode.RowLookup _,
+          PlanNode.RowIdFilter _,
+          PlanNode.ReadToEnd _,
           PlanNode.ExceptionMerge _,
           PlanNode.DefaultRow _,
           PlanNode.OncePerPartition _,

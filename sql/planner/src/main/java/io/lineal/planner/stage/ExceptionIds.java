@@ -3,46 +3,42 @@ package io.lineal.planner.stage;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
-import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode.Scan;
-import io.lineal.planner.logical.TableRows;
+import io.lineal.planner.logical.SourceSelection;
 import io.lineal.planner.statistics.Estimate;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a lookup needs to repeat the first scan of {@code rows}, and to skip its exceptions.
+ * What a lookup needs to skip the exceptions of its source.
  *
  * @param ids reads the row id and the duplicate id of what {@link ExceptionPlanner} emits
  * @param alignedSize of {@code ids}, if they are still in the tasks that found them; null once they
  *     are in the tasks of their scan
  * @param firstScanStageId the stage that shuffles the keys of all rows, or 0 if none does
+ * @param distinct the selection whose duplicates are among the exceptions
  */
 record ExceptionIds(
-    TableRows rows,
     Fragment ids,
     @Nullable Estimate alignedSize,
     int firstScanStageId,
-    @Nullable DistinctSpeculation speculation) {
+    @Nullable DistinctPlanner distinct) {
+  boolean isSpeculative() {
+    return distinct != null && distinct.isSpeculative();
+  }
+
   ExceptionIds withReturnedIds(Fragment returnedIds) {
-    return new ExceptionIds(rows, returnedIds, null, firstScanStageId, speculation);
+    return new ExceptionIds(returnedIds, null, firstScanStageId, distinct);
   }
 
   /** Keeps only the duplicates and their survivors, if each other exception has its values. */
   ExceptionIds omitKeptIds() {
-    Fragment pairs =
-        ids.addFilter(Expressions.createPredicate("is_not_null", ids.columns().getLast()));
-    return new ExceptionIds(rows, pairs, alignedSize, firstScanStageId, speculation);
+    return new ExceptionIds(readPairs(), alignedSize, firstScanStageId, distinct);
   }
 
-  Scan extendScan(Scan second, ColumnRegistry registry) {
-    return rows.extendScan(
-        second,
-        Lists.concat(
-            rows.conjuncts(), speculation == null ? List.of() : speculation.listUncomparedValues()),
-        registry);
+  private Fragment readPairs() {
+    return ids.addFilter(Expressions.createPredicate("is_not_null", ids.columns().getLast()));
   }
 
   /** Returns the ids that no default row stands for. A survivor that is only listed has none. */
@@ -54,25 +50,20 @@ record ExceptionIds(
             List.of(
                 Expressions.createPredicate("is_null", duplicateId),
                 Expressions.createPredicate("=", rowId, duplicateId)));
-    return (speculation == null ? ids : ids.addFilter(isException))
+    return (isSpeculative() ? ids.addFilter(isException) : ids)
         .selectColumns(List.of(rowId))
         .root();
   }
 
-  /** Filters {@code input}, which reads {@code second}, as the first scan was filtered. */
-  PlanNode repeatRows(Scan second, PlanNode input) {
-    Expression predicate = rows.bindToScan(Expressions.combineConjuncts(rows.conjuncts()), second);
-    PlanNode filtered =
-        rows.conjuncts().isEmpty()
-            ? input
-            : new PlanNode.Filter(
-                input, Fragment.bindExpression(predicate, second.columns()), input.outputTypes());
-    return speculation == null
-        ? filtered
-        : speculation.addCheck(
-            second,
-            filtered,
-            ids.addFilter(Expressions.createPredicate("is_not_null", ids.columns().getLast()))
-                .root());
+  /**
+   * Returns what a read needs in order to leave the duplicates to its lookup, and to check them.
+   */
+  Map<SourceSelection, SourceReader.DroppedRows> listOverrides() {
+    return distinct == null
+        ? Map.of()
+        : Map.of(
+            distinct.getSelection(),
+            new SourceReader.DroppedRows(
+                null, isSpeculative() ? readPairs() : null, distinct.listAssumedValues(), 0));
   }
 }

@@ -15,9 +15,7 @@ import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Join;
-import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.Plans;
-import io.lineal.planner.logical.TableRows;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,14 +32,9 @@ final class ExceptionPlanner {
   private final StageContext context;
   private final LogicalNode.Exceptions node;
   private final ExceptionCriteria criteria;
-  private final @Nullable DistinctSpeculation speculation;
-
-  /** Those of the criteria, and the ones that a short digest need not cover. */
-  private final List<ColumnReference> duplicateKeys;
-
+  private final SourceReader reader;
+  private final @Nullable DistinctPlanner distinct;
   private final ColumnReference rowId;
-  private final ColumnReference isKept;
-  private final ColumnReference survivorId;
 
   /** Predicates that are never NULL. A row is an exception if one of them is true. */
   private final List<Expression> marks = new ArrayList<>();
@@ -51,32 +44,31 @@ final class ExceptionPlanner {
 
   private int keyStageId;
 
-  /** With {@code speculation}, each dropped duplicate is emitted again, under its survivor's id. */
+  /** With {@code distinct}, the same shuffle finds the duplicates. */
   ExceptionPlanner(
       StageContext context,
       LogicalNode.Exceptions node,
-      @Nullable DistinctSpeculation speculation) {
-    this.speculation = speculation;
+      SourceReader reader,
+      @Nullable DistinctPlanner distinct) {
     this.context = context;
     this.node = node;
+    this.reader = reader;
+    this.distinct = distinct;
     criteria = node.criteria();
-    duplicateKeys =
-        speculation == null
-            ? criteria.duplicateKeys()
-            : Lists.concat(criteria.duplicateKeys(), speculation.digest().shuffledKeys());
-    rowId = criteria.rows().getRowId();
-    isKept = createMark();
-    survivorId = context.registry().createAlias(rowId);
+    rowId = criteria.rowId();
   }
 
   /**
    * Returns the exceptions, in which {@code duplicateId} is NULL, and the dropped duplicates, in
    * which it is their row id.
    */
-  Fragment findExceptions(ColumnReference duplicateId) {
-    Fragment keys = context.planInput(node.input(), List.of());
-    Fragment rows =
-        markSurvivors(shuffleKeys(speculation == null ? keys : speculation.shortenDigest(keys)));
+  Fragment findExceptions(Fragment keys, ColumnReference duplicateId) {
+    Fragment rows = shuffleKeys(keys);
+    ColumnReference isKept = createMark();
+    if (distinct != null) {
+      rows = distinct.markSurvivors(rows, isKept);
+      marks.add(Expressions.createPredicate("not", isKept));
+    }
     for (Expression condition : criteria.conditions()) {
       addMark(Expressions.createPredicate("<=>", condition, Expressions.TRUE), List.of(condition));
     }
@@ -92,36 +84,12 @@ final class ExceptionPlanner {
       rows = rows.bufferRows(this::markClosure);
     }
     Fragment found = rows.addFilter(Expressions.combineDisjuncts(marks)).addStep("find exceptions");
-    Expression droppedId = Expressions.createIf(Expressions.createPredicate("not", isKept), rowId);
-    if (speculation == null) {
-      return found.addProject(
-          Lists.append(
-              Assignment.createIdentities(node.columns()), new Assignment(duplicateId, droppedId)));
-    }
-    Expression listedId =
-        Expressions.createIf(Expressions.createPredicate("not", isKept), survivorId);
-    List<List<Expression>> projections =
-        List.of(
-            Lists.append(node.columns(), droppedId),
+    return distinct != null
+        ? distinct.listDuplicates(found, node.columns(), isKept, duplicateId)
+        : found.addProject(
             Lists.append(
-                Lists.map(
-                    node.columns(),
-                    column ->
-                        column.equals(rowId) ? listedId : Expressions.createNull(column.type())),
-                droppedId));
-    List<ColumnReference> columns = Lists.append(node.columns(), duplicateId);
-    return found
-        .withRoot(
-            new PlanNode.Expand(
-                found.root(),
-                Lists.map(
-                    projections,
-                    row ->
-                        Lists.map(row, value -> Fragment.bindExpression(value, found.columns()))),
-                Fragment.getTypes(columns)),
-            columns)
-        .withDistribution(Distribution.ARBITRARY)
-        .addFilter(Expressions.createPredicate("is_not_null", rowId));
+                Assignment.createIdentities(node.columns()),
+                new Assignment(duplicateId, Expressions.createNull(rowId.type()))));
   }
 
   /** Returns the stage that {@link #findExceptions} has planned to shuffle the keys, or 0. */
@@ -134,13 +102,16 @@ final class ExceptionPlanner {
     Fragment shuffled;
     if (!criteria.partitionKeys().isEmpty()) {
       shuffled = shuffleByPartitionKeys(input, size);
-    } else if (!criteria.duplicateKeys().isEmpty()) {
-      shuffled = context.graph().shuffleByHash(input, duplicateKeys, size);
+    } else if (distinct != null) {
+      shuffled = context.graph().shuffleByHash(input, distinct.getKeys(), size);
     } else {
       return input;
     }
-    shuffled.taskCount().raiseEstimate(context.sizing().countForState(size.getByteCount()));
-    keyStageId = ((PlanNode.ShuffleRead) shuffled.root()).stageId();
+    shuffled
+        .taskCount()
+        .raiseEstimate(
+            context.sizing().countForState(size.rowCount() * size.getRowWidth(input.columns())));
+    keyStageId = shuffled.getStageId();
     return shuffled;
   }
 
@@ -158,7 +129,7 @@ final class ExceptionPlanner {
             Lists.concat(
                 List.of(isSpread),
                 Lists.map(columns, column -> Expressions.createPredicate("is_not_null", column)))));
-    List<ColumnReference> spreadKeys = duplicateKeys.isEmpty() ? List.of(rowId) : duplicateKeys;
+    List<ColumnReference> spreadKeys = distinct == null ? List.of(rowId) : distinct.getKeys();
     return context
         .graph()
         .shuffleRows(
@@ -175,24 +146,13 @@ final class ExceptionPlanner {
   }
 
   private Fragment planFrequentKeys(List<ColumnReference> keys, Estimate size) {
-    TableRows rows = criteria.rows();
-    List<Assignment> values =
-        Lists.map(
-            keys,
-            key -> new Assignment(context.registry().createAlias(key), rows.expandColumns(key)));
-    Scan scan =
-        rows.pruneScan(Lists.concat(rows.conjuncts(), Lists.map(values, Assignment::expression)));
-    return new FrequentKeyPlanner(context)
-        .planFrequentKeys(
-            ScanPlanner.pinScan(context, scan, rows.conjuncts()),
-            scan.columns(),
-            sample ->
-                sample.addFilter(Expressions.combineConjuncts(rows.conjuncts())).addProject(values),
-            size,
-            IntStream.range(0, criteria.matches().size())
-                .filter(this::listsPartitionKeys)
-                .mapToObj(this::planListedKeys)
-                .toList());
+    return reader.planFrequentKeys(
+        keys,
+        size,
+        IntStream.range(0, criteria.matches().size())
+            .filter(this::listsPartitionKeys)
+            .mapToObj(this::planListedKeys)
+            .toList());
   }
 
   private List<ColumnReference> getPartitionColumns() {
@@ -241,31 +201,6 @@ final class ExceptionPlanner {
         .graph()
         .broadcastRows(
             context.planInput(other, List.of()).addProject(values), context.estimateSize(other));
-  }
-
-  private Fragment markSurvivors(Fragment input) {
-    List<ColumnReference> keys = criteria.duplicateKeys();
-    if (keys.isEmpty()) {
-      return input.addColumns(List.of(new Assignment(isKept, Expressions.TRUE)));
-    }
-    marks.add(Expressions.createPredicate("not", isKept));
-    // The joins hash the partition keys anyway.
-    List<ColumnReference> filteredKeys =
-        List.copyOf(Expressions.getColumns(Lists.concat(keys, criteria.partitionKeys())));
-    List<ColumnReference> columns = Lists.append(input.columns(), survivorId);
-    return input
-        .withRoot(
-            new PlanNode.FirstRowMark(
-                input.root(),
-                input.getIndexes(filteredKeys),
-                input.getIndexes(Lists.filter(duplicateKeys, key -> !filteredKeys.contains(key))),
-                Fragment.getIndex(criteria.survivorOrder(), input.columns()),
-                Fragment.getIndex(rowId, input.columns()),
-                Fragment.getTypes(columns)),
-            columns)
-        .addColumns(
-            List.of(new Assignment(isKept, Expressions.createPredicate("=", rowId, survivorId))))
-        .addStep("deduplicate");
   }
 
   /** Appends {@code mark}, or without one returns the nearest pairs. */

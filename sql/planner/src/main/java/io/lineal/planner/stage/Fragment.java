@@ -101,6 +101,42 @@ record Fragment(
     return new Fragment(root, columns, newDistribution, taskCount, traits);
   }
 
+  Fragment withTraits(StageTraits newTraits) {
+    return new Fragment(root, columns, distribution, taskCount, newTraits);
+  }
+
+  /** Returns the stage whose output this fragment reads, and does nothing else with. */
+  int getStageId() {
+    return ((PlanNode.ShuffleRead) root).stageId();
+  }
+
+  /** Emits each row once per projection, whose values become {@code outputs}. */
+  Fragment addExpand(List<List<Expression>> projections, List<ColumnReference> outputs) {
+    List<List<Expression>> bound =
+        Lists.map(projections, row -> Lists.map(row, value -> bindExpression(value, columns)));
+    return withRoot(new PlanNode.Expand(root, bound, getTypes(outputs)), outputs)
+        .withDistribution(Distribution.ARBITRARY);
+  }
+
+  /** Appends {@code firstId}; see {@link PlanNode.FirstRowMark}. */
+  Fragment addFirstRowMark(
+      List<ColumnReference> keys,
+      List<ColumnReference> dependentKeys,
+      ColumnReference order,
+      ColumnReference rowId,
+      ColumnReference firstId) {
+    List<ColumnReference> extended = Lists.append(columns, firstId);
+    return withRoot(
+        new PlanNode.FirstRowMark(
+            root,
+            getIndexes(keys),
+            getIndexes(dependentKeys),
+            getIndex(order, columns),
+            getIndex(rowId, columns),
+            getTypes(extended)),
+        extended);
+  }
+
   Fragment addTraits(StageTraits added) {
     return new Fragment(root, columns, distribution, taskCount, traits.combine(added));
   }

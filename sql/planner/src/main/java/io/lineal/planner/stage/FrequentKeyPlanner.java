@@ -48,32 +48,69 @@ record FrequentKeyPlanner(StageContext context) {
       UnaryOperator<Fragment> computeKeys,
       Estimate size,
       List<Fragment> listedKeys) {
-    TableScan sampledScan =
-        scan.withSplits(sampleFiles(scan.getFileList(), context.sizing().slotCount()));
-    double byteCount = (double) sampledScan.splits().byteCount();
-    double rowCount = size.rowCount() * (byteCount + 1) / (double) (scan.splits().byteCount() + 1);
+    List<TableScan> scans = List.of(scan);
+    Fragment rows =
+        readSample(scan, columns, size, createTaskCount(scans))
+            .addStep("sample " + scan.tableName());
+    return planFrequentKeys(rows, computeKeys, findSampledShare(scans), size, listedKeys);
+  }
+
+  /** Like the other overload, for {@code rows} that are {@code share} of all rows. */
+  Fragment planFrequentKeys(
+      Fragment rows,
+      UnaryOperator<Fragment> computeKeys,
+      double share,
+      Estimate size,
+      List<Fragment> listedKeys) {
+    double rowCount = size.rowCount() * share;
+    ColumnReference draw = context.registry().createColumn("", DataType.BIGINT, List.of());
+    List<ColumnReference> drawnColumns = Lists.append(rows.columns(), draw);
+    double fraction = Math.min(1, SAMPLE_ROWS_PER_PARTITION * countPartitions(size) / rowCount);
+    Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));
+    Fragment sample =
+        computeKeys.apply(
+            rows.withRoot(
+                    new PlanNode.DrawKey(rows.root(), Fragment.getTypes(drawnColumns)),
+                    drawnColumns)
+                .addFilter(Expressions.createPredicate("<=", draw, bound))
+                .selectColumns(rows.columns()));
+    return countKeys(sample, new Estimate(fraction * rowCount, size.columns()), listedKeys);
+  }
+
+  /** Reads the sampled files of {@code scan}, which has {@code size}. */
+  Fragment readSample(
+      TableScan scan, List<ColumnReference> columns, Estimate size, TaskCount taskCount) {
+    double byteCount =
+        size.rowCount() * findSampledShare(List.of(scan)) * size.getRowWidth(columns);
+    return new Fragment(
+        new PlanNode.Scan(scan.withSplits(sampleFiles(scan)), Fragment.getTypes(columns)),
+        columns,
+        Distribution.ARBITRARY,
+        taskCount,
+        StageTraits.createForInput(List.of(), byteCount));
+  }
+
+  TaskCount createTaskCount(List<TableScan> scans) {
+    List<FileList> samples = Lists.map(scans, this::sampleFiles);
     // A sample has few rows, so an explicit scan.tasks would only add empty tasks.
     TaskCount taskCount = TaskCount.createForScan(0);
     taskCount.markBroadcast();
     taskCount.raiseEstimate(
-        context.sizing().countForSample(byteCount, sampledScan.splits().fileCount()));
-    ColumnReference draw = context.registry().createColumn("", DataType.BIGINT, List.of());
-    List<ColumnReference> drawnColumns = Lists.append(columns, draw);
-    PlanNode drawKey =
-        new PlanNode.DrawKey(
-            new PlanNode.Scan(sampledScan, Fragment.getTypes(columns)),
-            Fragment.getTypes(drawnColumns));
-    double fraction = Math.min(1, SAMPLE_ROWS_PER_PARTITION * countPartitions(size) / rowCount);
-    Expression bound = Expressions.createBigint((long) ((2 * fraction - 1) * 0x1p63));
-    StageTraits traits =
-        StageTraits.createForInput(List.of(), rowCount * size.getRowWidth(columns));
-    Fragment sample =
-        computeKeys.apply(
-            new Fragment(drawKey, drawnColumns, Distribution.ARBITRARY, taskCount, traits)
-                .addFilter(Expressions.createPredicate("<=", draw, bound))
-                .selectColumns(columns)
-                .addStep("sample " + scan.tableName()));
-    return countKeys(sample, new Estimate(fraction * rowCount, size.columns()), listedKeys);
+        context
+            .sizing()
+            .countForSample(
+                samples.stream().mapToDouble(FileList::byteCount).sum(),
+                samples.stream().mapToInt(FileList::fileCount).sum()));
+    return taskCount;
+  }
+
+  double findSampledShare(List<TableScan> scans) {
+    return (scans.stream().map(this::sampleFiles).mapToDouble(FileList::byteCount).sum() + 1)
+        / (scans.stream().mapToDouble(scan -> scan.splits().byteCount()).sum() + 1);
+  }
+
+  private FileList sampleFiles(TableScan scan) {
+    return sampleFiles(scan.getFileList(), context.sizing().slotCount());
   }
 
   private int countPartitions(Estimate size) {

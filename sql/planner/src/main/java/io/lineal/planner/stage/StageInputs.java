@@ -30,7 +30,7 @@ final class StageInputs {
       boolean deterministic,
       Set<PlanNode> clusteringSorts) {
     StageInputs inputs = new StageInputs(deterministic, clusteringSorts);
-    inputs.visitNode(root, true);
+    inputs.visitNode(root, !checksAllRows(root));
     sampleReads.forEach(read -> inputs.visitNode(read, false));
     return Lists.map(
         inputs.splittableByEdge.entrySet(),
@@ -71,6 +71,13 @@ final class StageInputs {
       }
       default -> plan.getInputs().forEach(input -> visitNode(input, splittable && isRowWise(plan)));
     }
+  }
+
+  /** Each part of a split would repeat the check, and add to the stage's totals. */
+  private static boolean checksAllRows(PlanNode plan) {
+    return plan instanceof PlanNode.ReadToEnd
+        || (plan instanceof PlanNode.RowIdFilter filter && filter.firstScanStageId() != 0)
+        || plan.getInputs().stream().anyMatch(StageInputs::checksAllRows);
   }
 
   /** A deterministic stage can still call a user function, which must run once per row. */

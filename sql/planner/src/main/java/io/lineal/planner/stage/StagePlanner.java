@@ -8,6 +8,7 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.PlannerSettings;
+import io.lineal.core.settings.PlannerSettings.SpeculationMode;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.PlanningContext;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -28,6 +29,7 @@ import io.lineal.planner.logical.LogicalNode.Repartition;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Sort;
+import io.lineal.planner.logical.LogicalNode.SourceRead;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Values;
@@ -35,14 +37,17 @@ import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.RowOrder;
+import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Cuts logical plans into stages, with as few shuffles as the operators' keys allow. */
 public final class StagePlanner {
@@ -64,7 +69,9 @@ public final class StagePlanner {
   private final Estimator upperBounds = Estimator.createForUpperBounds();
   private final Map<SharedPlan, Fragment> sharedStages = new HashMap<>();
   private final SharedKeys sharedKeys = new SharedKeys();
-  private final ScanPlanner scans;
+  private final ScanPlanner scans = new ScanPlanner();
+  private final Map<RowSource, SourcePlanner> sources = new LinkedHashMap<>();
+  private final SpeculationMode speculationMode;
 
   /**
    * @param firstBoundedGroup the commit group from which an estimate alone permits no broadcast
@@ -80,7 +87,7 @@ public final class StagePlanner {
     this.source = source;
     this.registry = registry;
     this.factory = factory;
-    scans = new ScanPlanner(settings.getValue(PlannerSettings.DISTINCT_SPECULATION));
+    speculationMode = settings.getValue(PlannerSettings.DISTINCT_SPECULATION);
     sizing = new TaskSizing(Math.max(planningContext.slotCount(), 1));
     laterKeys = new DownstreamKeys(settings, planningContext.hasRemoteWorkers());
     graph = new StageCollector(settings, sizing, firstStageId);
@@ -97,6 +104,11 @@ public final class StagePlanner {
     List<LogicalNode> roots = Lists.map(outputs, QueryOutput::plan);
     Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan))
         .forEach(plan -> sharedKeys.collectKeys(plan, createContext()));
+    SourceUsage.analyzeOutputs(outputs, estimator)
+        .forEach(
+            (rows, usage) ->
+                sources.put(
+                    rows, new SourcePlanner(createContext(), rows, usage, speculationMode)));
     for (QueryOutput output : outputs) {
       graph.startOutput(output.commitGroup(), source.findStatementSite(output.position()));
       graph.addOutputStage(
@@ -104,6 +116,7 @@ public final class StagePlanner {
     }
     List<StagePlan> stages =
         graph.createStages(new DeterminismAnalysis(source, registry, factory.getFunctions()));
+    sources.values().forEach(SourcePlanner::finishPlanning);
     return new PlannedStages(
         stages, graph.estimateCost(stages), broadcasts.getEstimatedBroadcasts());
   }
@@ -132,8 +145,9 @@ public final class StagePlanner {
       LogicalNode plan, List<ColumnReference> preferredKeys, StageContext context) {
     return switch (plan) {
       case Scan scan -> scans.planScan(context, scan, List.of());
-      case LogicalNode.RowLookup lookup -> scans.planLookup(context, lookup);
-      case LogicalNode.Exceptions exceptions -> scans.planExceptions(context, exceptions);
+      case SourceRead read -> getSource(read).planRead(read);
+      case LogicalNode.RowLookup lookup -> getSource(lookup.read()).planLookup(lookup);
+      case LogicalNode.Exceptions node -> getSource(node.input()).planExceptions(node);
       case Values values -> planValues(values);
       case Range range -> planRange(range);
       case SharedRead read -> planSharedRead(read);
@@ -161,6 +175,10 @@ public final class StagePlanner {
       case Repartition repartition -> planRepartition(repartition);
       case BroadcastHint hint -> planFragment(hint.input(), preferredKeys);
     };
+  }
+
+  private SourcePlanner getSource(SourceRead read) {
+    return Objects.requireNonNull(sources.get(read.source()));
   }
 
   /**

@@ -25,6 +25,7 @@ import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.LogicalNode.Values;
 import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Plans;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -51,9 +52,6 @@ public final class Estimator {
 
   private final boolean isUpperBound;
   private final IdentityHashMap<LogicalNode, Estimate> estimates = new IdentityHashMap<>();
-
-  /** The rows that a lookup restores from default rows, by the row id column of their scan. */
-  private final Map<ColumnReference, Double> defaultRowCounts = new HashMap<>();
 
   public Estimator() {
     this(false);
@@ -168,6 +166,9 @@ public final class Estimator {
       case SharedRead read ->
           estimateSize(read.source().getPlan())
               .projectColumns(read.columns(), read.sourceColumns());
+      case LogicalNode.SourceRead read ->
+          estimateSize(read.source().getPlan())
+              .projectColumns(read.columns(), read.sourceColumns());
       case Filter filter -> estimateFilter(filter);
       case Project project ->
           estimateSize(project.input())
@@ -265,10 +266,7 @@ public final class Estimator {
       int field = scan.fields().get(i);
       columns.put(
           column,
-          field == Scan.ROW_ID_FIELD
-              ? ColumnEstimate.createUnknown(column.type(), rowCount)
-              : ColumnEstimate.create(
-                  column.type(), rowCount, scan.table().estimateStatistics(field)));
+          ColumnEstimate.create(column.type(), rowCount, scan.table().estimateStatistics(field)));
     }
     return new Estimate(rowCount, columns);
   }
@@ -276,15 +274,24 @@ public final class Estimator {
   private Estimate estimateLookup(LogicalNode.RowLookup lookup) {
     Estimate input = estimateSize(lookup.input());
     Map<ColumnReference, ColumnEstimate> columns = new HashMap<>(input.columns());
-    columns.putAll(estimateSize(lookup.scan()).columns());
-    double rowCount = input.rowCount() + defaultRowCounts.getOrDefault(lookup.sourceRowId(), 0.0);
+    Estimate source = estimateSize(lookup.read());
+    columns.putAll(source.columns());
+    double rowCount = input.rowCount();
+    for (LogicalNode node :
+        lookup.restoresRows()
+            ? Plans.listAllNodes(List.of(lookup.input()))
+            : List.<LogicalNode>of()) {
+      if (node instanceof LogicalNode.Exceptions exceptions
+          && exceptions.input().source().equals(lookup.read().source())) {
+        rowCount += source.rowCount() * (1 - exceptions.criteria().estimatedShare());
+      }
+    }
     return withOutputs(new Estimate(rowCount, columns), lookup);
   }
 
   private Estimate estimateExceptions(LogicalNode.Exceptions node) {
     Estimate input = estimateSize(node.input());
     double rowCount = input.rowCount() * node.criteria().estimatedShare();
-    defaultRowCounts.put(node.criteria().rows().getRowId(), input.rowCount() - rowCount);
     return withOutputs(input.withRowCount(rowCount), node);
   }
 

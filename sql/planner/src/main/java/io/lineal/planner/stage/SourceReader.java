@@ -1,0 +1,491 @@
+package io.lineal.planner.stage;
+
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.settings.PlannerSettings.SpeculationMode;
+import io.lineal.core.table.RowIds;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.RowDigests;
+import io.lineal.planner.logical.RowSource;
+import io.lineal.planner.logical.SourceSelection;
+import io.lineal.planner.statistics.Estimate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the reads of one {@link RowSource}. Row ids are valid only for the same files, divided
+ * among the same number of tasks, so all reads share the pinned scans and one task count. They also
+ * share the stages that compute the source's selections.
+ */
+final class SourceReader {
+  /** No statistics count duplicates, and a selection is chosen where they are likely to be few. */
+  private static final double DROPPED_SHARE = 0.05;
+
+  enum Purpose {
+    /** The source's rows. */
+    ROWS,
+    /** Likewise, and evaluates every column that can fail. */
+    EVALUATION,
+    /** Likewise, and verifies the selections. */
+    CHECK,
+    /** Any superset of the rows, for a consumer that has their ids. */
+    LOOKUP,
+    /** Some of the files, without row ids and selections. */
+    SAMPLE
+  }
+
+  /**
+   * The rows that a selection drops, in the tasks of their scan.
+   *
+   * @param ids one column; null if the consumer of the read drops those rows
+   * @param pairs see {@link PlanNode.DuplicateCheck}; null unless the selection speculates
+   * @param assumedValues the values that it assumes to be equal in each pair, over its input
+   * @param keyStageId the stage that has shuffled one row for each row of its input
+   */
+  record DroppedRows(
+      @Nullable Fragment ids,
+      @Nullable Fragment pairs,
+      List<Expression> assumedValues,
+      int keyStageId) {
+    static final DroppedRows NONE = new DroppedRows(null, null, List.of(), 0);
+  }
+
+  /**
+   * The parameters of one read.
+   *
+   * @param requestedIds for a lookup, the only rows that may be evaluated; null to allow any
+   * @param overrides replace the planned result of these selections
+   */
+  private record Pass(
+      Purpose purpose,
+      TaskCount taskCount,
+      @Nullable Fragment requestedIds,
+      Map<SourceSelection, DroppedRows> overrides) {}
+
+  private record PinnedScan(TableScan scan, int index, Set<Integer> earlierFields) {}
+
+  private final StageContext context;
+  private final RowSource source;
+  private final ColumnReference rowId;
+  private final boolean hasCompleteRead;
+  private final SpeculationMode speculationMode;
+  private final TaskCount taskCount = TaskCount.createForScan(0);
+  private final Map<Scan, PinnedScan> scans = new IdentityHashMap<>();
+  private final Map<SourceSelection, DroppedRows> selections = new IdentityHashMap<>();
+
+  /** Adds the fields of the stage that is being planned to their scans' earlier fields. */
+  private final List<Runnable> pendingReads = new ArrayList<>();
+
+  SourceReader(
+      StageContext context,
+      RowSource source,
+      boolean hasCompleteRead,
+      SpeculationMode speculationMode) {
+    this.context = context;
+    this.source = source;
+    this.hasCompleteRead = hasCompleteRead;
+    this.speculationMode = hasCompleteRead ? speculationMode : SpeculationMode.NEVER;
+    rowId = source.getRowId();
+    taskCount.raiseEstimate(context.sizing().countForInput(pinScans(source.getPlan(), List.of())));
+  }
+
+  /** Returns the byte count of the scans below {@code plan}, which is below {@code filters}. */
+  private double pinScans(LogicalNode plan, List<Expression> filters) {
+    if (plan instanceof Scan scan) {
+      TableScan pinned = ScanPlanner.pinScan(context, scan, filters);
+      scans.put(scan, new PinnedScan(pinned, scans.size(), new LinkedHashSet<>()));
+      return (double) pinned.splits().byteCount();
+    }
+    List<Expression> inputFilters = plan instanceof Filter filter ? filter.conjuncts() : List.of();
+    return plan.getInputs().stream().mapToDouble(input -> pinScans(input, inputFilters)).sum();
+  }
+
+  RowSource getSource() {
+    return source;
+  }
+
+  TaskCount getTaskCount() {
+    return taskCount;
+  }
+
+  SpeculationMode getSpeculationMode() {
+    return speculationMode;
+  }
+
+  /**
+   * Returns the purpose of a selection's own read, which sees all rows of the selection's input.
+   */
+  Purpose getKeyPurpose() {
+    return hasCompleteRead ? Purpose.ROWS : Purpose.EVALUATION;
+  }
+
+  /**
+   * Returns at least {@code columns} of {@code plan}, which is part of the source's plan. The last
+   * column is the row id.
+   */
+  Fragment readRows(
+      LogicalNode plan,
+      Collection<ColumnReference> columns,
+      Purpose purpose,
+      Map<SourceSelection, DroppedRows> overrides) {
+    return readNode(plan, columns, new Pass(purpose, taskCount, null, overrides));
+  }
+
+  /** Returns {@code rows}, a read that starts a stage. */
+  Fragment finishScan(Fragment rows) {
+    if (scans.values().stream().allMatch(scan -> scan.earlierFields().isEmpty())) {
+      context.graph().addSourceBytes(rows.traits().inputBytes());
+    }
+    finishStage();
+    return rows.addStep("scan " + source.getName());
+  }
+
+  double countScannedRows(LogicalNode plan) {
+    return RowSource.listScans(plan).stream()
+        .mapToDouble(scan -> context.estimateSize(scan).rowCount())
+        .sum();
+  }
+
+  /** Returns the words of a digest of a selection's keys; none if the keys are narrow. */
+  List<Assignment> createDigest(SourceSelection selection) {
+    List<ColumnReference> keys = selection.keys();
+    int hashCount = RowDigests.countHashes(countScannedRows(selection.input()));
+    double width = context.estimateSize(selection.input()).getRowWidth(keys);
+    // Only a DISTINCT normalizes the zeros in its keys.
+    boolean isHashed =
+        width > hashCount * Long.BYTES
+            && (selection.kind() == SourceSelection.Kind.DISTINCT
+                || keys.stream().noneMatch(key -> key.type().containsFloatingPoint()));
+    return isHashed ? RowDigests.assignHashes(keys, hashCount, context.registry()) : List.of();
+  }
+
+  /** Shuffles {@code rows}, one for each row of the selection's input, by {@code keys}. */
+  Fragment shuffleKeys(Fragment rows, List<ColumnReference> keys, SourceSelection selection) {
+    Estimate size = context.estimateSize(selection.input());
+    double rowWidth = size.getRowWidth(rows.columns());
+    double maxRowCount = context.estimateMaxSize(selection.input()).rowCount();
+    Fragment shuffled =
+        context
+            .graph()
+            .shuffleByHash(context.raiseWorstCase(rows, maxRowCount * rowWidth), keys, size);
+    shuffled.taskCount().raiseEstimate(context.sizing().countForState(size.rowCount() * rowWidth));
+    return shuffled;
+  }
+
+  /** Sends {@code ids}, which name some dropped rows of a selection, to the tasks of their scan. */
+  Fragment returnIds(Fragment ids, SourceSelection selection) {
+    double rowCount = DROPPED_SHARE * context.estimateSize(selection.input()).rowCount();
+    return context.graph().shuffleByRowId(ids, rowId, taskCount, new Estimate(rowCount, Map.of()));
+  }
+
+  /** Says that the reads so far are in earlier stages than all further ones. */
+  private void finishStage() {
+    pendingReads.forEach(Runnable::run);
+    pendingReads.clear();
+  }
+
+  /**
+   * Adds {@code columns} of {@code plan} to each row of {@code input}, which is in its scan's task.
+   */
+  Fragment lookUpRows(
+      Fragment input, ColumnReference inputId, LogicalNode plan, List<Assignment> columns) {
+    Set<ColumnReference> needed =
+        Expressions.getColumns(Lists.map(columns, Assignment::expression));
+    // A row that a filter or selection has dropped must not raise an error.
+    if (source.canFail(needed)) {
+      return input.bufferRows(
+          rows -> {
+            Fragment ids = rows.addProject(List.of(new Assignment(rowId, inputId)));
+            Pass pass = new Pass(Purpose.LOOKUP, taskCount, ids, Map.of());
+            return mergeRows(rows, inputId, readNode(plan, needed, pass), columns);
+          });
+    }
+    return mergeRows(input, inputId, readRows(plan, needed, Purpose.LOOKUP, Map.of()), columns);
+  }
+
+  /** Adds {@code columns} of the row of {@code rows} that each row of {@code input} names. */
+  Fragment mergeRows(
+      Fragment input, ColumnReference inputId, Fragment rows, List<Assignment> columns) {
+    int idIndex = Fragment.getIndex(inputId, input.columns());
+    return appendRows(
+        input,
+        rows,
+        columns,
+        types -> new PlanNode.RowLookup(input.root(), idIndex, rows.root(), types));
+  }
+
+  /** Adds an operator that emits the columns of both fragments, which may have the same ids. */
+  Fragment appendRows(
+      Fragment input,
+      Fragment rows,
+      List<Assignment> columns,
+      Function<List<DataType>, PlanNode> createNode) {
+    finishStage();
+    List<ColumnReference> aliases = Lists.map(rows.columns(), context.registry()::createAlias);
+    Map<ColumnReference, ColumnReference> mapping = Lists.zipToMap(rows.columns(), aliases);
+    List<ColumnReference> layout = Lists.concat(input.columns(), aliases);
+    List<ColumnReference> added = Lists.map(columns, Assignment::column);
+    return input
+        .withRoot(createNode.apply(Fragment.getTypes(layout)), layout)
+        .withDistribution(Distribution.ARBITRARY)
+        .addTraits(rows.traits())
+        .addStep("look up " + source.getName())
+        .addProject(
+            Lists.concat(
+                Assignment.createIdentities(
+                    Lists.filter(input.columns(), column -> !added.contains(column))),
+                Lists.map(
+                    columns,
+                    item ->
+                        new Assignment(
+                            item.column(),
+                            Expressions.substituteColumns(item.expression(), mapping)))));
+  }
+
+  /** Returns a broadcast of the frequent values of {@code keys}, and of {@code listedKeys}. */
+  Fragment planFrequentKeys(List<ColumnReference> keys, Estimate size, List<Fragment> listedKeys) {
+    List<Assignment> aliases =
+        Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), key));
+    FrequentKeyPlanner planner = new FrequentKeyPlanner(context);
+    if (hasFallibleUseOfSelection(keys)) {
+      Fragment rows = readRows(source.getPlan(), keys, Purpose.ROWS, Map.of());
+      return planner.planFrequentKeys(
+          rows, sample -> sample.addProject(aliases), 1, size, listedKeys);
+    }
+    List<TableScan> tables =
+        Lists.map(RowSource.listScans(source.getPlan()), scan -> getScan(scan).scan());
+    Pass pass = new Pass(Purpose.SAMPLE, planner.createTaskCount(tables), null, Map.of());
+    Fragment rows = readNode(source.getPlan(), keys, pass).addStep("sample " + source.getName());
+    return planner.planFrequentKeys(
+        rows,
+        sample -> sample.addProject(aliases),
+        planner.findSampledShare(tables),
+        size,
+        listedKeys);
+  }
+
+  /** A sample has rows that a selection drops, and these must not raise an error. */
+  private boolean hasFallibleUseOfSelection(List<ColumnReference> keys) {
+    List<LogicalNode> nodes = Plans.listNodes(source.getPlan());
+    List<Expression> conjuncts =
+        Lists.flatMap(Lists.filter(nodes, Filter.class::isInstance), LogicalNode::getExpressions);
+    return nodes.stream()
+            .map(source::findSelection)
+            .anyMatch(
+                selection -> selection != null && selection.kind() != SourceSelection.Kind.DISTINCT)
+        && (source.canFail(Lists.concat(keys, Expressions.getColumns(conjuncts)))
+            || nodes.stream()
+                .filter(node -> node instanceof Filter filter && !(filter.input() instanceof Scan))
+                .anyMatch(node -> node.getExpressions().stream().anyMatch(Fallibility::canFail)));
+  }
+
+  private Fragment readNode(LogicalNode plan, Collection<ColumnReference> requested, Pass pass) {
+    List<ColumnReference> columns =
+        Lists.filter(Lists.removeDuplicates(requested), column -> !column.equals(rowId));
+    SourceSelection selection = source.findSelection(plan);
+    if (selection != null) {
+      return readProjection(
+          selection.outputs(), columns, pass, used -> readSelected(plan, selection, used, pass));
+    }
+    return switch (plan) {
+      case Scan scan -> readScan(scan, columns, pass);
+      case Filter filter when pass.purpose() == Purpose.LOOKUP ->
+          readNode(filter.input(), columns, pass);
+      case Filter filter ->
+          readNode(
+                  filter.input(),
+                  Lists.concat(columns, Expressions.getColumns(filter.conjuncts())),
+                  pass)
+              .addFilter(Expressions.combineConjuncts(filter.conjuncts()));
+      case Project project ->
+          readProjection(
+              project.assignments(), columns, pass, used -> readNode(project.input(), used, pass));
+      case Union union -> readUnion(union, columns, pass);
+      default -> throw new IllegalStateException("A row source has the operator " + plan);
+    };
+  }
+
+  /** A column without a definition is one of the input, such as a key of a selection below. */
+  private Fragment readProjection(
+      List<Assignment> definitions,
+      List<ColumnReference> columns,
+      Pass pass,
+      Function<Set<ColumnReference>, Fragment> readInput) {
+    Map<ColumnReference, Assignment> byColumn =
+        Lists.zipToMap(Lists.map(definitions, Assignment::column), definitions);
+    List<ColumnReference> outputs = Lists.append(columns, rowId);
+    List<Assignment> assignments =
+        Lists.map(outputs, column -> byColumn.getOrDefault(column, new Assignment(column, column)));
+    if (pass.purpose() == Purpose.EVALUATION || pass.purpose() == Purpose.CHECK) {
+      assignments.addAll(
+          Lists.filter(
+              definitions,
+              item -> !columns.contains(item.column()) && Fallibility.canFail(item.expression())));
+    }
+    Fragment rows =
+        readInput
+            .apply(Expressions.getColumns(Lists.map(assignments, Assignment::expression)))
+            .addProject(assignments);
+    // Fragment.selectColumns would remove the unused expressions.
+    return assignments.size() == outputs.size()
+        ? rows
+        : rows.withRoot(
+            new PlanNode.Project(
+                rows.root(),
+                Lists.map(outputs, column -> Fragment.bindExpression(column, rows.columns())),
+                Fragment.getTypes(outputs)),
+            outputs);
+  }
+
+  /** Each task reads its part of each input. */
+  private Fragment readUnion(Union union, List<ColumnReference> columns, Pass pass) {
+    List<Integer> indexes = Lists.map(columns, union.columns()::indexOf);
+    List<Fragment> inputs = new ArrayList<>();
+    for (int i = 0; i < union.inputs().size(); i++) {
+      List<ColumnReference> sources = Lists.select(union.inputColumns().get(i), indexes);
+      inputs.add(
+          readNode(union.inputs().get(i), sources, pass)
+              .selectColumns(Lists.append(sources, rowId)));
+    }
+    List<ColumnReference> outputs = Lists.append(columns, rowId);
+    return new Fragment(
+        new PlanNode.Union(Lists.map(inputs, Fragment::root), Fragment.getTypes(outputs)),
+        outputs,
+        Distribution.ARBITRARY,
+        pass.taskCount(),
+        inputs.stream().map(Fragment::traits).reduce(StageTraits::combine).orElseThrow());
+  }
+
+  private Fragment readSelected(
+      LogicalNode node, SourceSelection selection, Set<ColumnReference> columns, Pass pass) {
+    DroppedRows dropped =
+        pass.purpose() == Purpose.LOOKUP || pass.purpose() == Purpose.SAMPLE
+            ? DroppedRows.NONE
+            : pass.overrides().get(selection);
+    if (dropped == null) {
+      dropped = planSelection(node, selection);
+    }
+    Fragment pairs = pass.purpose() == Purpose.CHECK ? dropped.pairs() : null;
+    List<Expression> values = pairs == null ? List.of() : dropped.assumedValues();
+    Fragment rows =
+        readNode(selection.input(), Lists.concat(columns, Expressions.getColumns(values)), pass);
+    if (pairs != null) {
+      List<ColumnReference> layout = rows.columns();
+      List<Expression> digest =
+          Expressions.createDigest(
+              Lists.map(values, value -> Fragment.bindExpression(value, layout)));
+      rows =
+          rows.withRoot(
+              new PlanNode.DuplicateCheck(
+                  rows.root(), pairs.root(), digest, rows.root().outputTypes()),
+              layout);
+    }
+    Fragment ids = dropped.ids();
+    if (ids == null) {
+      return rows;
+    }
+    List<ColumnReference> used =
+        Lists.append(Lists.filter(columns, column -> !column.equals(rowId)), rowId);
+    return filterByIds(rows.selectColumns(used), ids, false, dropped.keyStageId());
+  }
+
+  private DroppedRows planSelection(LogicalNode node, SourceSelection selection) {
+    DroppedRows dropped = selections.get(selection);
+    if (dropped == null) {
+      dropped =
+          selection.kind() == SourceSelection.Kind.DISTINCT
+              ? new DistinctPlanner(context, this, selection, node, List.of(), List.of())
+                  .planDroppedRows()
+              : new RankingPlanner(context, this, selection).planDroppedRows();
+      selections.put(selection, dropped);
+    }
+    return dropped;
+  }
+
+  private static Fragment filterByIds(
+      Fragment rows, Fragment ids, boolean keepsListedRows, int keyStageId) {
+    return rows.withRoot(
+        new PlanNode.RowIdFilter(
+            rows.root(), ids.root(), keepsListedRows, keyStageId, rows.root().outputTypes()),
+        rows.columns());
+  }
+
+  private Fragment readScan(Scan scan, List<ColumnReference> requested, Pass pass) {
+    PinnedScan pinned = getScan(scan);
+    List<Integer> indexes = Lists.findIndexes(scan.columns(), requested::contains);
+    List<Integer> fields = Lists.select(scan.fields(), indexes);
+    List<ColumnReference> columns = Lists.select(scan.columns(), indexes);
+    List<ColumnReference> layout = Lists.append(columns, rowId);
+    Estimate table = context.estimateSize(scan);
+    StageTraits traits =
+        new StageTraits(
+            List.of(),
+            List.of(),
+            List.of(),
+            table.rowCount() * table.getRowWidth(columns),
+            table.rowCount());
+    if (pass.purpose() == Purpose.SAMPLE) {
+      return new FrequentKeyPlanner(context)
+          .readSample(pinned.scan().withColumns(fields), columns, table, pass.taskCount())
+          .addColumns(List.of(new Assignment(rowId, Expressions.createNull(rowId.type()))));
+    }
+    TableScan read = pinned.scan().withRowIds(fields, List.copyOf(pinned.earlierFields()));
+    pendingReads.add(() -> pinned.earlierFields().addAll(fields));
+    Fragment rows =
+        new Fragment(
+            new PlanNode.Scan(
+                pass.purpose() == Purpose.LOOKUP ? read.skipDeletes() : read,
+                Fragment.getTypes(layout)),
+            layout,
+            Distribution.ARBITRARY,
+            taskCount,
+            traits);
+    return restrictIds(rows, pinned.index(), pass.requestedIds());
+  }
+
+  /** Gives the rows of a scan their ids in the source, and keeps only {@code requestedIds}. */
+  private Fragment restrictIds(Fragment scanned, int scanIndex, @Nullable Fragment requestedIds) {
+    Expression offset = Expressions.createBigint(RowIds.getScanOffset(scanIndex));
+    Fragment rows =
+        scanIndex == 0
+            ? scanned
+            : scanned.addProject(
+                Lists.append(
+                    Assignment.createIdentities(
+                        scanned.columns().subList(0, scanned.columns().size() - 1)),
+                    new Assignment(
+                        rowId, Expressions.createCall("|", rowId.type(), rowId, offset))));
+    if (requestedIds == null) {
+      return rows;
+    }
+    Expression mask = Expressions.createBigint(scans.size() == 1 ? 0 : RowIds.SCAN_MASK);
+    Expression isInScan =
+        Expressions.createPredicate(
+            "=", Expressions.createCall("&", rowId.type(), rowId, mask), offset);
+    return filterByIds(rows, requestedIds.addFilter(isInScan), true, 0);
+  }
+
+  private PinnedScan getScan(Scan scan) {
+    return Objects.requireNonNull(scans.get(scan));
+  }
+}
