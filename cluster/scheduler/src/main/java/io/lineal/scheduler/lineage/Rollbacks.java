@@ -96,7 +96,7 @@ public final class Rollbacks {
    */
   void rollBackSpeculation(StageRuntime checkingRun) {
     String cause =
-        "DISTINCT has rows that differ only in the wide columns that its first attempt omitted";
+        "a deduplication has rows that differ only in columns that its first attempt omitted";
     if (!tryRestartSpeculation(checkingRun, cause)) {
       throw new IllegalStateException(
           checkingRun.getId() + " found unequal duplicates after an exact deduplication");
@@ -111,7 +111,7 @@ public final class Rollbacks {
   public boolean tryRollBackBeforeError(StageRuntime failedRun, ErrorCode code) {
     return tryRestartSpeculation(
         failedRun,
-        "stage %d failed with %s on the rows of a DISTINCT whose first attempt omitted wide columns"
+        "stage %d failed with %s on the rows of a deduplication whose first attempt omitted columns"
             .formatted(failedRun.stage.getId(), code));
   }
 
@@ -123,7 +123,8 @@ public final class Rollbacks {
           stage.getId(),
           stage.getAttemptNumber() == PlanNode.Speculation.OPTIMISTIC_ATTEMPT
               && stage.getPlan().root().containsSpeculation()
-              && job.state.getGraph().getDescendants(stage.getId()).get(consumer.stage.getId()));
+              && job.state.getGraph().getDescendants(stage.getId()).get(consumer.stage.getId())
+              && !hasCommittedConsumer(job, stage));
     }
     if (rootIds.isEmpty()) {
       return false;
@@ -137,6 +138,12 @@ public final class Rollbacks {
         stageIds -> new LogRecord.RolledBack(job.getId(), stageIds, List.of(), null, true));
     job.markChanged();
     return true;
+  }
+
+  /** A speculation is verified before the first commit that depends on it. */
+  private static boolean hasCommittedConsumer(JobRuntime job, StageState stage) {
+    return job.state.getGraph().getDescendants(stage.getId()).stream()
+        .anyMatch(stageId -> job.state.getStage(stageId).findCommit() != null);
   }
 
   /** Discards all uncommitted stages. That happens once per job, and counts against no limit. */

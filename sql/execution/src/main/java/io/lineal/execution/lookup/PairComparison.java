@@ -65,7 +65,7 @@ final class PairComparison {
     if (firstHash != secondHash) {
       throw new LinealException(
           ErrorCode.UNEQUAL_DUPLICATES,
-          "DISTINCT has dropped a row that differs from the row that it kept");
+          "A deduplication has dropped a row that differs from the row that it kept");
     }
   }
 }

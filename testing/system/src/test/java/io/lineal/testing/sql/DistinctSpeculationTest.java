@@ -108,7 +108,8 @@ class DistinctSpeculationTest {
       false | SELECT DISTINCT * FROM clicks LIMIT 5
       false | SELECT DISTINCT k, url FROM clicks
       false | SELECT DISTINCT * FROM clicks WHERE url LIKE 'a%'
-      false | SELECT DISTINCT *, length(url) FROM clicks
+      true  | SELECT DISTINCT *, length(url) FROM clicks
+      true  | SELECT DISTINCT id, ts, lower(url) FROM clicks
       """)
   void omitsOnlyAnUnreadColumnBesideAnIdentifier(boolean speculates, String sql) {
     JobPlan plan =

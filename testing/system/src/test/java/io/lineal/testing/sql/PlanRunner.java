@@ -6,7 +6,6 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
@@ -176,7 +175,9 @@ final class PlanRunner {
         return fingerprints;
       }
     } catch (LinealException e) {
-      if (e.getCode() != ErrorCode.UNEQUAL_DUPLICATES) {
+      // Like the scheduler, it blames the speculation for any data error.
+      if (attemptNumber != PlanNode.Speculation.OPTIMISTIC_ATTEMPT
+          || plan.stages().stream().noneMatch(stage -> stage.root().containsSpeculation())) {
         throw e;
       }
     }
