@@ -19,7 +19,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,7 +71,7 @@ public class FormatBenchmark {
   private final Store store = new MemoryStore();
   private final List<Page> pages =
       ClickPages.createTasks(1, 16, ROW_COUNT / 16, 2000).stream().flatMap(List::stream).toList();
-  private final Map<FileFormat, TableScan> scans = new EnumMap<>(FileFormat.class);
+  private final Map<FileFormat, TableScan> scans = new HashMap<>();
 
   @Setup
   public void writeFiles() {

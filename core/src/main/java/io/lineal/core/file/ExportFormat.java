@@ -102,13 +102,7 @@ public record ExportFormat(
   }
 
   public String getExtension() {
-    return switch (format) {
-          case PARQUET -> ".parquet";
-          case CSV -> ".csv";
-          case JSON_LINES -> ".json";
-          case TEXT -> ".txt";
-          case AVRO -> ".avro";
-        }
+    return (format == FileFormat.PARQUET ? ".parquet" : format == FileFormat.CSV ? ".csv" : ".json")
         + (isGzipText() ? ".gz" : "");
   }
 }

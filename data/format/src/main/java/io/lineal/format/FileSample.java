@@ -10,29 +10,21 @@ import io.lineal.core.table.Catalog;
 import io.lineal.core.task.Cancellation;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
-import io.lineal.format.avro.AvroSampler;
 import io.lineal.format.csv.CsvSampler;
-import io.lineal.format.json.JsonSampler;
-import io.lineal.format.parquet.read.ParquetSampler;
+import io.lineal.format.scan.FormatProvider;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.format.schema.FieldNames;
 import io.lineal.format.schema.FileSummary;
-import io.lineal.format.schema.Samples;
 import io.lineal.format.schema.StatisticsMerger;
 import io.lineal.format.schema.TableSample;
-import io.lineal.format.text.LineReader;
-import io.lineal.format.text.TextSampling;
 import io.lineal.storage.Store;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +41,6 @@ public record FileSample(
     List<Catalog.ColumnStatistics> statistics,
     SchemaGuesses guesses,
     @Nullable CsvLayout csvLayout) {
-  private static final int PARQUET_FILE_COUNT = 64;
-  private static final int TEXT_FILE_COUNT = 16;
-  private static final Pattern COMPRESSION_SUFFIX =
-      Pattern.compile("(?i)\\.(gz|gzip|zst|zstd|bz2)$");
-
   public FileSample(
       List<Field> schema,
       Map<String, String> options,
@@ -86,39 +73,13 @@ public record FileSample(
       List<String> partitionNames) {
     Map<String, String> values = new TreeMap<>(options);
     ReadOptions parsed = new ReadOptions(values);
-    parsed.checkNames(format);
+    FormatProvider provider = FileFormats.getProvider(format);
+    parsed.checkNames(format, provider.getDescription().optionNames());
     values.putIfAbsent("time_zone", timeZone.getId());
     partitionNames.forEach(
         name -> values.put(ReadOptions.PARTITION_PREFIX + name.toLowerCase(Locale.ROOT), "true"));
     List<InputFile> nonEmptyFiles = files.stream().filter(file -> file.size() > 0).toList();
-    TableSample sample =
-        switch (format) {
-          case PARQUET ->
-              ParquetSampler.sampleFiles(
-                  store,
-                  Samples.selectEvenly(
-                      nonEmptyFiles, parsed.getSampleFileCount(PARQUET_FILE_COUNT)),
-                  parsed);
-          case CSV -> CsvSampler.sampleFiles(store, selectCsvFiles(nonEmptyFiles, parsed), parsed);
-          case AVRO ->
-              AvroSampler.sampleFiles(
-                  store,
-                  Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
-                  parsed);
-          case TEXT ->
-              LineReader.sampleFiles(
-                  store,
-                  Samples.selectEvenly(nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
-                  parsed);
-          case JSON_LINES ->
-              JsonSampler.sampleFiles(
-                  store,
-                  TextSampling.isSampledWhole(nonEmptyFiles, parsed)
-                      ? nonEmptyFiles
-                      : Samples.selectEvenly(
-                          nonEmptyFiles, parsed.getSampleFileCount(TEXT_FILE_COUNT)),
-                  parsed);
-        };
+    TableSample sample = provider.sampleFiles(store, nonEmptyFiles, parsed);
     if (sample.schema().isEmpty() && !parsed.hasDeclaredSchema()) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
@@ -132,21 +93,6 @@ public record FileSample(
         selectSchema(sample, parsed),
         values,
         files.stream().mapToLong(InputFile::size).sum());
-  }
-
-  /** Spark takes the columns from the largest file, so that is the first. */
-  private static List<InputFile> selectCsvFiles(List<InputFile> files, ReadOptions options) {
-    List<InputFile> selected =
-        TextSampling.isSampledWhole(files, options)
-            ? files
-            : Samples.selectEvenly(files, options.getSampleFileCount(TEXT_FILE_COUNT));
-    return options.followsSpark()
-        ? Stream.concat(
-                files.stream().max(Comparator.comparingLong(InputFile::size)).stream(),
-                selected.stream())
-            .distinct()
-            .toList()
-        : selected;
   }
 
   /**
@@ -166,28 +112,14 @@ public record FileSample(
     }
     for (InputFile file : files) {
       if (file.size() == 0
-          && (format == FileFormat.PARQUET
-              || format == FileFormat.AVRO
-              || COMPRESSION_SUFFIX.matcher(file.uri()).find())) {
+          && (!FileFormats.hasCapability(format, FormatProvider.Capability.EMPTY_FILES)
+              || FileFormats.COMPRESSION_SUFFIX.matcher(file.uri()).find())) {
         throw new LinealException(
             ErrorCode.CORRUPT_INPUT,
             "%s has 0 bytes, so it is truncated or a placeholder. Restore the file, or set the option skip_empty_files=true"
                 .formatted(file.uri()));
       }
     }
-  }
-
-  /** Returns the format that a file name's extension denotes, or null if it denotes none. */
-  public static @Nullable FileFormat detectFormat(String uri) {
-    String name = COMPRESSION_SUFFIX.matcher(uri).replaceFirst("").toLowerCase(Locale.ROOT);
-    return switch (name.substring(name.lastIndexOf('.') + 1)) {
-      case "parquet", "parq", "pq" -> FileFormat.PARQUET;
-      case "csv", "tsv" -> FileFormat.CSV;
-      case "json", "jsonl", "ndjson" -> FileFormat.JSON_LINES;
-      case "avro" -> FileFormat.AVRO;
-      case "text" -> FileFormat.TEXT;
-      default -> null;
-    };
   }
 
   /** Adds the declared column of the corrupt record, which the samplers omit. */

@@ -5,18 +5,12 @@ import io.lineal.core.table.TableScan;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
-import io.lineal.format.avro.AvroReader;
-import io.lineal.format.csv.CsvReader;
 import io.lineal.format.deletes.DeleteFilter;
-import io.lineal.format.json.JsonReader;
-import io.lineal.format.parquet.read.ParquetReader;
 import io.lineal.format.scan.FileRange;
 import io.lineal.format.scan.ListingInput;
 import io.lineal.format.scan.ScanInput;
 import io.lineal.format.scan.ScanMemory;
 import io.lineal.format.splits.SplitCursor;
-import io.lineal.format.text.LineReader;
-import io.lineal.format.text.TolerantReader;
 import io.lineal.storage.RangeReader;
 import java.util.function.BiConsumer;
 
@@ -92,13 +86,7 @@ public final class FileScans {
         splits,
         taskCount,
         tasks,
-        switch (scan.format()) {
-          case PARQUET -> request -> new ParquetReader(request, memory);
-          case AVRO -> AvroReader::new;
-          case CSV -> request -> TolerantReader.open(request, CsvReader::open);
-          case JSON_LINES -> request -> TolerantReader.open(request, JsonReader::open);
-          case TEXT -> request -> TolerantReader.open(request, LineReader::open);
-        },
+        request -> FileFormats.getProvider(scan.format()).openFile(request, memory),
         memory.readAheadBudget());
   }
 }

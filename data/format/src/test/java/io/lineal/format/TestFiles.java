@@ -62,7 +62,7 @@ final class TestFiles {
   /** Returns a scan of all columns of the inferred schema. */
   static TableScan planScan(Map<String, String> options, Path... paths) {
     List<InputFile> files = Arrays.stream(paths).map(TestFiles::pinFile).toList();
-    FileFormat format = FileSample.detectFormat(files.getFirst().uri());
+    FileFormat format = FileFormats.findByExtension(files.getFirst().uri());
     FileSample sample = FileSample.read(STORE, format, options, files, ZoneOffset.UTC);
     LayoutGuess guess = sample.guesses().layout();
     if (guess != null && guess.error().getCode() == ErrorCode.CORRUPT_INPUT) {

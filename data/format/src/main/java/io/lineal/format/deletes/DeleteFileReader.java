@@ -13,8 +13,11 @@ import io.lineal.core.task.TaskInput;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
-import io.lineal.format.FileScans;
+import io.lineal.format.parquet.read.ParquetReader;
 import io.lineal.format.scan.DecodingErrors;
+import io.lineal.format.scan.ScanInput;
+import io.lineal.format.scan.ScanMemory;
+import io.lineal.format.splits.SplitCursor;
 import io.lineal.storage.RangeReader;
 import io.lineal.storage.StoreErrors;
 import java.io.ByteArrayInputStream;
@@ -134,7 +137,15 @@ public final class DeleteFileReader {
             columns,
             null);
     long rowCount = 0;
-    try (TaskInput input = FileScans.open(store, scan, 1, new TaskRange(0, 1))) {
+    try (TaskInput input =
+        new ScanInput(
+            store,
+            scan,
+            SplitCursor.openList(scan.getFileList()),
+            1,
+            new TaskRange(0, 1),
+            request -> new ParquetReader(request, ScanMemory.UNLIMITED),
+            ScanMemory.UNLIMITED.readAheadBudget())) {
       for (Page page = input.readPage(0); page != null; page = input.readPage(0)) {
         rowCount += page.rowCount();
         consumer.accept(page);

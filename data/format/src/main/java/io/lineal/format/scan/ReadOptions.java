@@ -52,7 +52,9 @@ public record ReadOptions(Map<String, String> values) {
 
   public static final byte NO_CHARACTER = (byte) 0xFF;
 
-  private static final List<String> COMMON_NAMES =
+  public static final int DEFAULT_SAMPLE_FILE_COUNT = 16;
+
+  static final List<String> COMMON_NAMES =
       List.of(
           "schema",
           "sample_files",
@@ -60,47 +62,34 @@ public record ReadOptions(Map<String, String> values) {
           "skip_empty_files",
           "conventions",
           "check_columns");
-  private static final List<String> TEXT_NAMES =
+  public static final List<String> TEXT_NAMES =
       List.of("sample_bytes", "encoding", "split", "mode", "max_malformed_rows");
-  private static final List<String> TYPED_TEXT_NAMES =
-      List.of("date_format", "timestamp_format", "corrupt_record_column", "infer_types");
-  private static final List<String> CSV_NAMES =
-      List.of(
-          "delimiter",
-          "quote",
-          "escape",
-          "header",
-          "skip_rows",
-          "trim",
-          "trailing_delimiter",
-          "null_value",
-          "decimal_separator",
-          "skip_empty_rows",
-          "check_rows",
-          "multi_line");
+  public static final List<String> TYPED_TEXT_NAMES =
+      Stream.concat(
+              TEXT_NAMES.stream(),
+              Stream.of(
+                  "date_format",
+                  "timestamp_format",
+                  "corrupt_record_column",
+                  "infer_types",
+                  COLUMN_FORMAT_PREFIX))
+          .toList();
   private static final long MAX_SAMPLE_BYTES = 256 << 20;
 
-  /** Throws INVALID_ARGUMENT for an option that {@code format} does not have. */
-  public void checkNames(FileFormat format) {
+  /**
+   * Throws INVALID_ARGUMENT for an option that is neither common nor one of {@code formatNames}.
+   */
+  public void checkNames(FileFormat format, List<String> formatNames) {
     List<String> names = new ArrayList<>(COMMON_NAMES);
-    boolean isTypedText = format == FileFormat.CSV || format == FileFormat.JSON_LINES;
-    names.addAll(format == FileFormat.PARQUET ? List.of("truncate_nanoseconds") : List.of());
-    names.addAll(isTypedText || format == FileFormat.TEXT ? TEXT_NAMES : List.of());
-    names.addAll(isTypedText ? TYPED_TEXT_NAMES : List.of());
-    names.addAll(format == FileFormat.CSV ? CSV_NAMES : List.of());
+    formatNames.stream().filter(name -> !name.endsWith(".")).forEach(names::add);
     for (String name : values.keySet()) {
-      if (!names.contains(name) && !(isTypedText && name.startsWith(COLUMN_FORMAT_PREFIX))) {
+      if (!names.contains(name)
+          && !formatNames.contains(name.substring(0, name.indexOf('.') + 1))) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
             "Unknown option '%s'; the options of %s files are %s"
                 .formatted(name, format, String.join(", ", names)));
       }
-    }
-    if (format == FileFormat.JSON_LINES
-        && values.containsKey("infer_types")
-        && !infersSparkTypes()) {
-      throw new LinealException(
-          ErrorCode.INVALID_ARGUMENT, "For JSON files, the option infer_types can only be 'spark'");
     }
     if (getFlag("multi_line", false) && toleratesMalformedRows()) {
       throw new LinealException(

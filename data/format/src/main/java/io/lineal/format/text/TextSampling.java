@@ -4,6 +4,7 @@ import io.lineal.core.file.InputFile;
 import io.lineal.core.task.Cancellation;
 import io.lineal.format.scan.PinnedFile;
 import io.lineal.format.scan.ReadOptions;
+import io.lineal.format.schema.Samples;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -83,5 +84,13 @@ public final class TextSampling {
     boolean isComplete = !isSpread && input.isAtEnd() && input.getPosition() == input.getLimit();
     return new Extent(
         recordCount, isComplete ? size : Math.round(textBytes * input.getCompressionRatio()));
+  }
+
+  /** Returns the files to sample, which are all files of a small table. */
+  public static List<InputFile> selectFiles(List<InputFile> files, ReadOptions options) {
+    return isSampledWhole(files, options)
+        ? files
+        : Samples.selectEvenly(
+            files, options.getSampleFileCount(ReadOptions.DEFAULT_SAMPLE_FILE_COUNT));
   }
 }

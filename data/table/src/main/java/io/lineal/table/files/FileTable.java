@@ -11,9 +11,11 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;
+import io.lineal.format.FileFormats;
 import io.lineal.format.FileSample;
 import io.lineal.format.pruning.BoundsPruner;
 import io.lineal.format.pruning.LiteralOrder;
+import io.lineal.format.scan.FormatProvider.Capability;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.storage.Store;
 import io.lineal.table.files.FileLister.ListedFile;
@@ -245,7 +247,8 @@ public final class FileTable implements Catalog.Table {
   /** Spark also takes the columns of other formats from a sample, and ignores the rest. */
   @Override
   public void omitColumn(int column) {
-    if (format == FileFormat.JSON_LINES || !new ReadOptions(scanOptions).followsSpark()) {
+    if (FileFormats.hasCapability(format, Capability.COLUMNS_PER_ROW)
+        || !new ReadOptions(scanOptions).followsSpark()) {
       scanOptions = new TreeMap<>(scanOptions);
       scanOptions.put(ReadOptions.OMITTED_PREFIX + schema.get(column).name(), "true");
     }
@@ -254,7 +257,7 @@ public final class FileTable implements Catalog.Table {
   @Override
   public void assumeAbsent(String columnName) {
     ReadOptions options = new ReadOptions(scanOptions);
-    if (format == FileFormat.JSON_LINES
+    if (FileFormats.hasCapability(format, Capability.COLUMNS_PER_ROW)
         && !options.hasDeclaredSchema()
         && options.getFlag("check_columns", true)) {
       scanOptions = new TreeMap<>(scanOptions);

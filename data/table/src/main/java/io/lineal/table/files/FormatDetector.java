@@ -4,14 +4,14 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.file.InputFile;
-import io.lineal.format.FileSample;
+import io.lineal.format.FileFormats;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Determines the format of a table of plain files, and checks the names of those listed later. */
 final class FormatDetector {
   private static final int MAGIC_BYTES = 4;
-  private static final Map<String, FileFormat> FORMATS_BY_MAGIC =
-      Map.of("PAR1", FileFormat.PARQUET, "Obj\1", FileFormat.AVRO);
 
   /** The suffixes of files that are being written, and of backup copies. */
   private static final List<String> TEMPORARY_SUFFIXES =
@@ -38,7 +36,7 @@ final class FormatDetector {
 
   private final @Nullable String option;
   private final Set<String> suffixes = new HashSet<>();
-  private final Map<FileFormat, String> examplesByFormat = new EnumMap<>(FileFormat.class);
+  private final Map<FileFormat, String> examplesByFormat = new LinkedHashMap<>();
   private final List<String> unrecognizedUris = new ArrayList<>();
   private @Nullable String temporaryUri;
   private boolean hasFinishedFile;
@@ -56,7 +54,7 @@ final class FormatDetector {
       temporaryUri = uri;
     }
     if (option == null && suffixes.add(getLastTwoExtensions(uri))) {
-      FileFormat format = FileSample.detectFormat(uri);
+      FileFormat format = FileFormats.findByExtension(uri);
       if (format != null) {
         examplesByFormat.putIfAbsent(format, uri);
       } else if (Uris.getFileName(uri).contains(".")) {
@@ -69,12 +67,12 @@ final class FormatDetector {
   FileFormat detectFormat(Store store, InputFile firstFile) {
     checkNames();
     if (option != null) {
-      FileFormat format = FileSample.detectFormat("." + option);
+      FileFormat format = FileFormats.findByExtension("." + option);
       if (format == null) {
         throw new LinealException(
             ErrorCode.INVALID_ARGUMENT,
-            "Table option format=%s is an unsupported format; use parquet, avro, csv, json or text"
-                .formatted(option));
+            "Table option format=%s is an unsupported format; use one of %s"
+                .formatted(option, String.join(", ", FileFormats.listOptionValues())));
       }
       return format;
     }
@@ -145,6 +143,6 @@ final class FormatDetector {
           "%s has the unsupported format ORC; convert it to Parquet, Avro, CSV or JSON Lines"
               .formatted(file.uri()));
     }
-    return FORMATS_BY_MAGIC.get(start);
+    return FileFormats.findByMagic(start);
   }
 }

@@ -140,11 +140,11 @@ final class ExportAnalyzer {
     List<ColumnReference> columns = Lists.map(fileIndexes, rows.getColumns()::get);
     List<Expression> values =
         new ArrayList<>(
-            switch (format.format()) {
-              case PARQUET -> columns;
-              case CSV -> formatCsv(fileNames, columns, options);
-              default -> List.of(formatJson(fileNames, columns));
-            });
+            format.format() == FileFormat.PARQUET
+                ? columns
+                : format.format() == FileFormat.CSV
+                    ? formatCsv(fileNames, columns, options)
+                    : List.of(formatJson(fileNames, columns)));
     List<String> names =
         new ArrayList<>(format.format() == FileFormat.JSON_LINES ? List.of("line") : fileNames);
     for (int index : partitionIndexes) {
