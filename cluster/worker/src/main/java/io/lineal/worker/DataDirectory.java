@@ -1,8 +1,8 @@
 package io.lineal.worker;
 
+import io.lineal.core.concurrent.DelayedTasks;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.task.DelayedTasks;
 import io.lineal.storage.file.Deletions;
 import io.lineal.storage.file.LockedDirectory;
 import java.io.IOException;

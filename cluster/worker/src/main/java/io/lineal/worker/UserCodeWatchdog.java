@@ -1,6 +1,6 @@
 package io.lineal.worker;
 
-import io.lineal.core.task.DelayedTasks;
+import io.lineal.core.concurrent.DelayedTasks;
 import io.lineal.functions.user.UserFunction;
 import java.time.Duration;
 import java.util.Arrays;

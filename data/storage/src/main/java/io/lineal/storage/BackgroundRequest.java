@@ -1,9 +1,9 @@
 package io.lineal.storage;
 
+import io.lineal.core.concurrent.BackgroundTasks;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
@@ -55,10 +55,7 @@ public final class BackgroundRequest<T extends @Nullable Object> {
     try {
       return task.get();
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw (RuntimeException) Objects.requireNonNull(e.getCause());
+      throw BackgroundTasks.unwrapFailure(e);
     } catch (InterruptedException e) {
       task.cancel(true);
       Thread.currentThread().interrupt();

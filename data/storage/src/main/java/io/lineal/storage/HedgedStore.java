@@ -1,5 +1,6 @@
 package io.lineal.storage;
 
+import io.lineal.core.concurrent.BackgroundTasks;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.Store.ObjectInfo;
@@ -97,11 +98,7 @@ public final class HedgedStore extends ForwardingStore {
       recordReply(System.nanoTime() - startNanos);
       return result;
     } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case RuntimeException failure -> throw failure;
-        case Error failure -> throw failure;
-        case null, default -> throw new IllegalStateException(e);
-      }
+      throw BackgroundTasks.unwrapFailure(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new LinealException(ErrorCode.CANCELLED, "Interrupted while reading " + uri, e);

@@ -1,8 +1,8 @@
 package io.lineal.format.output;
 
+import io.lineal.core.concurrent.BackgroundTasks;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.format.parquet.write.FileContent;
-import io.lineal.format.scan.BackgroundTasks;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreWaits;

@@ -1,5 +1,6 @@
 package io.lineal.format.scan;
 
+import io.lineal.core.concurrent.ParallelTasks;
 import io.lineal.core.file.InputFile;
 import io.lineal.core.task.Cancellation;
 import io.lineal.storage.Store;

@@ -1,5 +1,6 @@
 package io.lineal.format.scan;
 
+import io.lineal.core.concurrent.BackgroundTasks;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.storage.StoreWaits;
 import java.util.concurrent.CompletableFuture;

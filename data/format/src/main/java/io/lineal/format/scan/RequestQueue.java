@@ -1,6 +1,7 @@
 package io.lineal.format.scan;
 
 import io.lineal.core.BufferPool;
+import io.lineal.core.concurrent.BackgroundTasks;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.task.Cancellation;

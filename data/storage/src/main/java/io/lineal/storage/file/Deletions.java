@@ -1,6 +1,6 @@
 package io.lineal.storage.file;
 
-import io.lineal.core.task.DelayedTasks;
+import io.lineal.core.concurrent.DelayedTasks;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package io.lineal.table.export;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
+import io.lineal.core.concurrent.ParallelTasks;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.ExportFormat;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
-import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Store.PendingWrite;

@@ -1,6 +1,6 @@
 package io.lineal.table.export;
 
-import io.lineal.format.scan.ParallelTasks;
+import io.lineal.core.concurrent.ParallelTasks;
 import io.lineal.storage.Store;
 import io.lineal.storage.Store.PendingWrite;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package io.lineal.table.files;
 
+import io.lineal.core.concurrent.ParallelTasks;
 import io.lineal.core.task.Cancellation;
-import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;

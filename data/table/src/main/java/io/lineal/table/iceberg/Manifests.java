@@ -1,8 +1,8 @@
 package io.lineal.table.iceberg;
 
+import io.lineal.core.concurrent.ParallelTasks;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
-import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;

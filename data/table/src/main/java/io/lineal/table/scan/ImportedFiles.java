@@ -1,11 +1,11 @@
 package io.lineal.table.scan;
 
+import io.lineal.core.concurrent.ParallelTasks;
 import io.lineal.core.file.FileBlock;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
 import io.lineal.core.table.DataFileName;
 import io.lineal.core.task.Cancellation;
-import io.lineal.format.scan.ParallelTasks;
 import io.lineal.storage.Store;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;

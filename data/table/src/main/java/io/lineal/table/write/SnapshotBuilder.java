@@ -1,11 +1,11 @@
 package io.lineal.table.write;
 
+import io.lineal.core.concurrent.InlineExecutor;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputManifest;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.storage.Store;
-import io.lineal.table.iceberg.InlineExecutor;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.OutputManifests;
 import io.lineal.table.iceberg.TableChanges;

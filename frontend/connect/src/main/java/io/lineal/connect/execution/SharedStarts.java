@@ -1,10 +1,9 @@
 package io.lineal.connect.execution;
 
-import com.google.common.base.Throwables;
 import io.grpc.Context;
 import io.grpc.Status;
+import io.lineal.core.concurrent.BackgroundTasks;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,8 +44,7 @@ final class SharedStarts<T> {
     try {
       return joined.join();
     } catch (CompletionException e) {
-      Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
-      throw e;
+      throw BackgroundTasks.unwrapFailure(e);
     }
   }
 }

@@ -1,10 +1,10 @@
 package io.lineal.shuffle.transport.store;
 
+import io.lineal.core.concurrent.DelayedTasks;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.WorkerMessage;
-import io.lineal.core.task.DelayedTasks;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.lineal.format.scan;
+package io.lineal.core.concurrent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

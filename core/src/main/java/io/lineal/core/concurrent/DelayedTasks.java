@@ -1,4 +1,4 @@
-package io.lineal.core.task;
+package io.lineal.core.concurrent;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

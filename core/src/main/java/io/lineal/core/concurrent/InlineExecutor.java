@@ -1,4 +1,4 @@
-package io.lineal.table.iceberg;
+package io.lineal.core.concurrent;
 
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;

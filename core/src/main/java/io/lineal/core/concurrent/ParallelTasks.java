@@ -1,4 +1,4 @@
-package io.lineal.format.scan;
+package io.lineal.core.concurrent;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.lineal.format.scan;
+package io.lineal.core.concurrent;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -19,14 +19,21 @@ public final class BackgroundTasks {
     try {
       return task.get();
     } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case RuntimeException failure -> throw failure;
-        case Error failure -> throw failure;
-        case null, default -> throw new IllegalStateException(e);
-      }
+      throw unwrapFailure(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new LinealException(ErrorCode.CANCELLED, "Interrupted while waiting for the store", e);
     }
+  }
+
+  /**
+   * Returns the unchecked cause of an ExecutionException or CompletionException; throws an Error.
+   */
+  public static RuntimeException unwrapFailure(Exception wrapper) {
+    return switch (wrapper.getCause()) {
+      case RuntimeException failure -> failure;
+      case Error failure -> throw failure;
+      case null, default -> new IllegalStateException(wrapper);
+    };
   }
 }
