@@ -110,7 +110,7 @@ final class TestCluster implements AutoCloseable {
     try (Stores store = Stores.create()) {
       return store.listObjects(getUri(name)).stream()
           .map(Store.ObjectInfo::uri)
-          .filter(uri -> !uri.endsWith("/" + Volume.IDENTITY_FILE_NAME))
+          .filter(uri -> !Volume.isMarker(Uris.getFileName(uri)))
           .toList();
     }
   }

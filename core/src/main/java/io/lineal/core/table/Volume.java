@@ -13,7 +13,15 @@ import org.jspecify.annotations.Nullable;
 public record Volume(String rootUri, @Nullable String id, @Nullable String mount) {
   public static final String IDENTITY_FILE_NAME = ".lineal-volume";
 
+  /** Starts the name of a file beside it, with the id of a cluster's state directory. */
+  public static final String CLUSTER_MARKER_PREFIX = ".lineal-cluster-";
+
   /** Starts the error of a worker that lacks a volume, by which the leader recognizes it. */
   public static final String WORKER_ERROR_PREFIX =
       "The worker does not see the coordinator's files in ";
+
+  /** Returns whether a file describes its volume, and is no content of that directory. */
+  public static boolean isMarker(String fileName) {
+    return fileName.equals(IDENTITY_FILE_NAME) || fileName.startsWith(CLUSTER_MARKER_PREFIX);
+  }
 }

@@ -117,15 +117,31 @@ class DroppedDirectoryTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A gateway delays both the metadata file and the version hint of a directory's table without snapshots until after `DROP TABLE`",
-      effect = "The empty table exists again")
-  @ExpectedToFail(
-      value = "A restore of that table writes the same two objects",
-      withExceptions = AssertionError.class)
   void delayedVersionAndHintDoNotRestoreATableWithoutSnapshots() throws IOException {
+    writeDroppedTableWithoutSnapshots();
+
+    assertThat(listTables()).isEmpty();
+    assertThat(warehouse.createCatalog().findTable("t", null)).isNull();
+    warehouse.commitRow(CREATE, "b", 2);
+    assertThat(warehouse.readIds()).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredTableWithoutSnapshotsOpensWithoutAFinalMarker(boolean hasEarlierMarker)
+      throws IOException {
+    writeDroppedTableWithoutSnapshots();
+
+    Files.delete(getPath("_dropped-v2"));
+    if (hasEarlierMarker) {
+      Files.createFile(getPath("_dropped-v2"));
+    }
+
+    assertThat(listTables()).containsExactly("t");
+  }
+
+  /** Creates and drops a table, and then writes its first version and its hint again. */
+  private void writeDroppedTableWithoutSnapshots() throws IOException {
     TableMetadata table =
         TableMetadata.newTableMetadata(
             new Schema(), PartitionSpec.unpartitioned(), location, Map.of());
@@ -136,8 +152,6 @@ class DroppedDirectoryTest {
 
     Files.write(getPath("v1.metadata.json"), content);
     Files.writeString(getPath("version-hint.text"), "1");
-
-    assertThat(listTables()).isEmpty();
   }
 
   /** A hadoop catalog deletes the hint before it writes the next, and can die between the two. */

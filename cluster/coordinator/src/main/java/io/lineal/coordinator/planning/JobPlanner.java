@@ -356,7 +356,7 @@ public final class JobPlanner {
     return plan.withVolumes(List.copyOf(volumes));
   }
 
-  private @Nullable String getWarehouse(JobRequest request) {
+  public @Nullable String getWarehouse(JobRequest request) {
     return request.warehouse() != null ? request.warehouse() : defaultWarehouse;
   }
 

@@ -267,7 +267,7 @@ final class EarlierTransactions {
         .toList();
   }
 
-  private static Stream<TableTarget> streamTargets(JobPlan plan) {
+  static Stream<TableTarget> streamTargets(JobPlan plan) {
     return plan.stages().stream()
         .flatMap(
             stage ->

@@ -209,15 +209,21 @@ final class JobSubmitter {
         leadership.recordRecoveredJob(leaderSupplier.get(), job);
         yield markAttached(job);
       }
-      case EarlierTransactions.Run(JobPlan plan) ->
-          submitPlan(
-              request,
-              submitId,
-              planner.pinVolumes(request, plan),
-              planner.getCallerName(),
-              submitTime,
-              cpuMeter,
-              leaderSupplier);
+      case EarlierTransactions.Run(JobPlan plan) -> {
+        JobPlan pinnedPlan = planner.pinVolumes(request, plan);
+        if (SubmissionKeys.findUserKey(request.submissionKey()) != null) {
+          new ClusterMarkers(tableStore, context.layout().rootUri())
+              .claimDirectories(pinnedPlan, planner.getWarehouse(request));
+        }
+        yield submitPlan(
+            request,
+            submitId,
+            pinnedPlan,
+            planner.getCallerName(),
+            submitTime,
+            cpuMeter,
+            leaderSupplier);
+      }
     };
   }
 

@@ -73,7 +73,7 @@ final class LaterFiles {
 
   /** A partition's export has nothing to lose until its staging table has a new version. */
   private static boolean isStagedFile(String uri) {
-    return Uris.getFileName(uri).equals(Volume.IDENTITY_FILE_NAME)
+    return Volume.isMarker(Uris.getFileName(uri))
         || (!ExportDirectory.listStagingAndDestination(uri).isEmpty()
             && !uri.endsWith(".metadata.json"));
   }

@@ -199,7 +199,7 @@ final class TableObserver {
   /** A warehouse directory has one identity, and each table of a REST catalog has its own. */
   private boolean isIdentityFile(String uri) {
     String directoryUri = uri.substring(0, uri.lastIndexOf('/'));
-    return Uris.getFileName(uri).equals(Volume.IDENTITY_FILE_NAME)
+    return Volume.isMarker(Uris.getFileName(uri))
         && (directoryUri.equals(warehouse.directoryUri())
             || directoryUri.equals(
                 Uris.resolveUri(warehouse.directoryUri(), Uris.getFileName(directoryUri))));

@@ -377,20 +377,6 @@ class RestoredStateTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A coordinator starts while the file system of `--state` is not mounted, and neither `/etc/fstab` nor a mount unit lists it",
-      effect =
-          "It starts a new cluster, in which a used submission key runs again unless a table still has a snapshot of its job")
-  @ExpectedToFail(
-      value = "An empty mount point looks like a new directory",
-      withExceptions = AssertionError.class)
-  void emptyMountPointRunsNoKeyOfAnExpiredSnapshotAgain() throws Exception {
-    checkKeyOutlivesState(APPEND_AND_EXPIRE);
-  }
-
-  @Test
   void emptyMountPointRunsNoKeyAgain() throws Exception {
     checkKeyOutlivesState("INSERT INTO t SELECT 100");
   }

@@ -295,7 +295,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
     }
     if (listing.directoryUris().isEmpty()
         && listing.objects().stream()
-            .allMatch(object -> object.uri().endsWith("/" + Volume.IDENTITY_FILE_NAME))) {
+            .allMatch(object -> Volume.isMarker(Uris.getFileName(object.uri())))) {
       // Spark's CREATE NAMESPACE makes an empty directory.
       String parentUri = uri.substring(0, uri.lastIndexOf('/'));
       return store.listDirectory(parentUri).directoryUris().contains(uri)

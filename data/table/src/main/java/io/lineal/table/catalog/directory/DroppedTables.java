@@ -7,6 +7,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.MetadataChecksum;
 import io.lineal.table.location.TableLocations;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -26,6 +27,9 @@ public final class DroppedTables {
 
   private static final String MARKER_PREFIX = "_dropped-v";
   private static final Pattern MARKER_NAME = Pattern.compile(MARKER_PREFIX + "(\\d{1,18})");
+
+  private static final String MARKER_TEXT =
+      "The table was dropped. Delete this file after you copy back one that has no snapshot.\n";
 
   /** Other tables can refer to a transaction's record, and readers look for its announcement. */
   private static final Pattern RETAINED_PATH =
@@ -95,7 +99,9 @@ public final class DroppedTables {
   }
 
   private static void replaceByMarker(Store store, String location, String versionUri) {
-    store.putObject(formatMarkerUri(location, parseVersion(versionUri)), List.of());
+    store.putObject(
+        formatMarkerUri(location, parseVersion(versionUri)),
+        List.of(StandardCharsets.UTF_8.encode(MARKER_TEXT)));
     store.deleteEmptyDirectories(location);
     store.deleteObjects(List.of(versionUri));
   }
@@ -116,6 +122,16 @@ public final class DroppedTables {
         .mapToLong(matcher -> Long.parseLong(matcher.group(1)))
         .max()
         .orElse(0);
+  }
+
+  /**
+   * Returns whether the marker of {@code version} also hides a table without snapshots. The empty
+   * marker of releases up to 0.4.1 does not, so a table that was restored beside one still opens.
+   */
+  static boolean hasFinalMarker(Store.DirectoryListing metadataDirectory, long version) {
+    return metadataDirectory.objects().stream()
+        .anyMatch(
+            object -> object.size() > 0 && object.uri().endsWith("/" + MARKER_PREFIX + version));
   }
 
   /** Returns whether a job has dropped a table in the directory {@code location}. */

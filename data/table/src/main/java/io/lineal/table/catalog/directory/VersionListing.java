@@ -70,7 +70,12 @@ public record VersionListing(
     boolean isStale =
         !urisByVersion.isEmpty()
             && urisByVersion.lastKey() <= lastDroppedVersion
-            && (!hasHint || lacksSnapshotFiles(store, metadataDirectory, urisByVersion.lastEntry()))
+            && (!hasHint
+                || lacksSnapshotFiles(
+                    store,
+                    metadataDirectory,
+                    urisByVersion.lastEntry(),
+                    DroppedTables.hasFinalMarker(listing, lastDroppedVersion)))
             && !isForeignFile(store, urisByVersion.lastEntry().getValue())
             && !isForeignFile(store, urisByVersion.firstEntry().getValue());
     return new VersionListing(
@@ -91,9 +96,15 @@ public record VersionListing(
     return objects.stream().anyMatch(object -> object.uri().equals(uri) && object.size() == size);
   }
 
-  /** Returns whether {@code version} is the last one, and has snapshots but none of their files. */
+  /**
+   * Returns whether {@code version} is the last one, and has none of its snapshots' files. Without
+   * a snapshot, a restore writes the same objects as two delayed requests, so the marker decides.
+   */
   private static boolean lacksSnapshotFiles(
-      Store store, String metadataDirectory, Map.Entry<Long, String> version) {
+      Store store,
+      String metadataDirectory,
+      Map.Entry<Long, String> version,
+      boolean isMarkerFinal) {
     byte[] content = store.readObject(version.getValue());
     if (content == null || !MetadataChecksum.hasChecksum(content)) {
       return false;
@@ -108,7 +119,7 @@ public record VersionListing(
                 && uri.startsWith(originalDirectory)
                 && store.findObject(metadataDirectory + uri.substring(originalDirectory.length()))
                     == null;
-    return !table.snapshots().isEmpty()
+    return (isMarkerFinal || !table.snapshots().isEmpty())
         && table.snapshots().reversed().stream()
             .map(Snapshot::manifestListLocation)
             .allMatch(isMissing)
