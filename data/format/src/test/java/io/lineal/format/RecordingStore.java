@@ -1,6 +1,8 @@
 package io.lineal.format;
 
 import io.lineal.storage.ForwardingStore;
+import io.lineal.storage.StoreMetrics;
+import io.lineal.storage.file.FileStore;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -12,8 +14,16 @@ class RecordingStore extends ForwardingStore {
 
   private final List<Integer> readLengths = new CopyOnWriteArrayList<>();
 
+  /** Wraps only the file store, so that no request with a remote URI reaches a network. */
   RecordingStore() {
-    super(TestFiles.STORE);
+    super(new FileStore(new StoreMetrics()));
+  }
+
+  /** A subclass intercepts all uploads in {@link #putObject}. */
+  @Override
+  public String putEquivalentObject(List<String> candidateUris, List<ByteBuffer> content) {
+    putObject(candidateUris.getFirst(), content);
+    return candidateUris.getFirst();
   }
 
   List<Integer> getReadLengths() {

@@ -94,11 +94,6 @@ class ShardedFileSizeTest {
           public void putObject(String uri, List<ByteBuffer> content) {}
 
           @Override
-          public String putEquivalentObject(List<String> uris, List<ByteBuffer> content) {
-            return uris.getFirst();
-          }
-
-          @Override
           public ObjectLocation locateObject(String uri) {
             return new ObjectLocation() {
               @Override

@@ -4,7 +4,6 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 
 /**
  * Gives every failure of a store request an error code. Decoders report an exception without one as
@@ -37,7 +36,10 @@ public final class StoreErrors {
 
   /** Returns whether a request failed because its bucket does not exist. */
   public static boolean isMissingBucket(LinealException failure) {
+    Throwable cause = failure.getCause();
     return failure.getCode() == ErrorCode.INVALID_ARGUMENT
-        && failure.getCause() instanceof NoSuchBucketException;
+        && cause != null
+        && StoreRegistry.listProviders().stream()
+            .anyMatch(provider -> provider.isMissingBucket(cause));
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.storage;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,4 +24,12 @@ public interface StoreProvider {
 
   /** Called at the first request to one of the schemes. */
   Store openStore(Map<String, String> environment, StoreMetrics metrics);
+
+  /** Returns whether the cause of a failed request says that its bucket does not exist. */
+  default boolean isMissingBucket(Throwable cause) {
+    return false;
+  }
+
+  /** Loads the store's classes for the start-up cache, without a request to another machine. */
+  default void preloadClasses() throws IOException {}
 }

@@ -1,6 +1,5 @@
 package io.lineal.storage;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.ServiceLoader;
 import java.util.stream.Collectors;
@@ -30,16 +29,19 @@ final class StoreRegistry {
     return null;
   }
 
+  static List<StoreProvider> listProviders() {
+    return ENTRIES.stream().map(Entry::provider).distinct().toList();
+  }
+
   static String getCanonicalPrefix(StoreProvider provider) {
     return provider.getSchemes().getFirst() + "://";
   }
 
   /** Returns a text such as "file:// or s3://". */
   static String formatSchemes() {
-    return ENTRIES.stream()
-        .map(entry -> getCanonicalPrefix(entry.provider()))
-        .distinct()
-        .sorted(Comparator.naturalOrder())
+    return listProviders().stream()
+        .map(StoreRegistry::getCanonicalPrefix)
+        .sorted()
         .collect(Collectors.joining(" or "));
   }
 }

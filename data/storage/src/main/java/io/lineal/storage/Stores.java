@@ -2,6 +2,7 @@ package io.lineal.storage;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -21,6 +22,13 @@ public final class Stores extends ForwardingStore implements AutoCloseable {
   /** Creates a store whose providers take their configuration from {@code environment}. */
   public static Stores create(Map<String, String> environment) {
     return new Stores(new Router(environment));
+  }
+
+  /** Loads the classes of all stores for the start-up cache. */
+  public static void preloadProviders() throws IOException {
+    for (StoreProvider provider : StoreRegistry.listProviders()) {
+      provider.preloadClasses();
+    }
   }
 
   public StoreMetrics getMetrics() {

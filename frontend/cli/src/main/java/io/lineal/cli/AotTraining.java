@@ -96,7 +96,7 @@ public final class AotTraining {
       clientCommand.add("--set=scan.late_materialization=exceptions");
       trainCluster(data, clientCommand);
     }
-    S3Training.sendRequests();
+    Stores.preloadProviders();
     Termination.exitProcess(ExitCodes.SUCCESS);
   }
 

@@ -11,7 +11,7 @@ import io.lineal.core.table.Volume;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.table.location.TableDefinition;
+import io.lineal.table.catalog.CatalogRegistry;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
@@ -69,7 +69,7 @@ final class ClusterMarkers {
   /** In an object store, the credentials of a table outside the warehouse cover only that table. */
   private static Stream<String> streamDirectoryUris(JobPlan plan, @Nullable String warehouse) {
     String warehouseUri =
-        warehouse == null || TableDefinition.isCatalogUrl(warehouse)
+        warehouse == null || CatalogRegistry.isCatalogUrl(warehouse)
             ? null
             : Uris.normalizeUri(warehouse);
     Stream<String> tableRootUris =

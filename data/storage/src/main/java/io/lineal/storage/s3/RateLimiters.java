@@ -1,8 +1,10 @@
 package io.lineal.storage.s3;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.lineal.storage.StoreMetrics;
 import java.net.URI;
-import java.util.LinkedHashMap;
 
 /**
  * A {@link RateLimiter} for the reads, and one for the writes, of each recently used prefix of a
@@ -16,24 +18,23 @@ final class RateLimiters {
   private static final int MAX_LIMITER_COUNT = 4096;
 
   private final S3Endpoints endpoints;
-  private final LinkedHashMap<Key, RateLimiter> limiters = new LinkedHashMap<>(16, 0.75f, true);
+  private final LoadingCache<Key, RateLimiter> limiters =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_LIMITER_COUNT)
+          .build(CacheLoader.from(() -> new RateLimiter(System::nanoTime)));
 
   RateLimiters(S3Endpoints endpoints) {
     this.endpoints = endpoints;
   }
 
-  synchronized RateLimiter getLimiter(StoreMetrics.Operation operation, S3Location location) {
+  RateLimiter getLimiter(StoreMetrics.Operation operation, S3Location location) {
     String path = location.key();
     int equalsIndex = path.indexOf('=');
     String prefix =
         path.substring(0, path.lastIndexOf('/', equalsIndex < 0 ? path.length() : equalsIndex) + 1);
     boolean isWrite =
         operation == StoreMetrics.Operation.WRITE || operation == StoreMetrics.Operation.DELETE;
-    if (limiters.size() > MAX_LIMITER_COUNT) {
-      limiters.pollFirstEntry();
-    }
-    return limiters.computeIfAbsent(
-        new Key(endpoints.selectEndpoint(location), location.bucket(), prefix, isWrite),
-        _ -> new RateLimiter(System::nanoTime));
+    return limiters.getUnchecked(
+        new Key(endpoints.selectEndpoint(location), location.bucket(), prefix, isWrite));
   }
 }

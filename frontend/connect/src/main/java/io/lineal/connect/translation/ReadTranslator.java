@@ -68,10 +68,6 @@ final class ReadTranslator {
             source.getSchema().isEmpty() ? null : Types.parseType(source.getSchema()).children());
   }
 
-  static String translatePath(String path) {
-    return path.replaceFirst("^s3[an]://", "s3://").replaceFirst("^file:/+", "/");
-  }
-
   private static Step readTable(String name, Options options) {
     List<String> selectors =
         Lists.filter(

@@ -127,7 +127,7 @@ record WriteTranslator(RelationTranslator relations) {
         });
     return "INSERT OVERWRITE DIRECTORY %s USING %s%s%s %s"
         .formatted(
-            SqlText.quoteString(ReadTranslator.translatePath(path)),
+            SqlText.quoteString(path),
             Names.quoteName(write.getSource().isEmpty() ? "parquet" : write.getSource()),
             formatClause(" OPTIONS", formatProperties(properties)),
             formatClause(" PARTITIONED BY", partitions),

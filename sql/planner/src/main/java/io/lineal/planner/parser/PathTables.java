@@ -58,11 +58,9 @@ public final class PathTables {
     return OPTIONS_START.matcher(path).find();
   }
 
-  /** Translates Hadoop's schemes, and escapes the commas that would separate two paths. */
+  /** Escapes the commas that would separate two paths. */
   public static String translatePattern(String path) {
-    return path.replaceFirst("^s3[an]://", "s3://")
-        .replaceFirst("^file:/+", "/")
-        .replaceAll(",(?![^{]*})", Matcher.quoteReplacement("\\,"));
+    return path.replaceAll(",(?![^{]*})", Matcher.quoteReplacement("\\,"));
   }
 
   /** Returns a temporary view of a path table. {@code schema} is the text of the column list. */

@@ -1,11 +1,11 @@
 package io.lineal.format.parquet.read;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.lineal.format.parquet.read.FooterDecoder.Footer;
 import io.lineal.format.scan.PinnedFile;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +22,24 @@ final class FooterCache {
 
   private record Entry(Footer footer, int storedBytes, ByteBuffer fileEnd) {}
 
-  private final SequencedMap<PinnedFile.Identity, Entry> footers =
-      new LinkedHashMap<>(16, 0.75f, true);
-  private long totalBytes;
+  /**
+   * Strictly least recently used, because a scan moves on from file to file. One segment and the
+   * capped weight let a single footer exceed the limit.
+   */
+  private final Cache<PinnedFile.Identity, Entry> footers =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_TOTAL_BYTES)
+          .<PinnedFile.Identity, Entry>weigher(
+              (_, entry) -> Math.min(entry.storedBytes(), MAX_TOTAL_BYTES))
+          .build();
 
   /**
    * Compares the file's last bytes with the cached ones. A scan without columns reads nothing else,
    * and must also notice a deleted or replaced file.
    */
   @Nullable Footer findFooter(PinnedFile file) {
-    Entry entry;
-    synchronized (this) {
-      entry = footers.get(file.getIdentity());
-    }
+    Entry entry = footers.getIfPresent(file.getIdentity());
     if (entry == null) {
       return null;
     }
@@ -44,15 +49,11 @@ final class FooterCache {
   }
 
   /** {@code tail} has at least the file's last {@code storedBytes} bytes. */
-  synchronized void addFooter(PinnedFile file, Footer footer, int storedBytes, byte[] tail) {
+  void addFooter(PinnedFile file, Footer footer, int storedBytes, byte[] tail) {
     if (storedBytes >= MIN_FOOTER_BYTES) {
       ByteBuffer fileEnd =
           ByteBuffer.wrap(Arrays.copyOfRange(tail, tail.length - COMPARED_BYTES, tail.length));
-      Entry replaced = footers.put(file.getIdentity(), new Entry(footer, storedBytes, fileEnd));
-      totalBytes += storedBytes - (replaced == null ? 0 : replaced.storedBytes());
-      while (totalBytes > MAX_TOTAL_BYTES && footers.size() > 1) {
-        totalBytes -= footers.pollFirstEntry().getValue().storedBytes();
-      }
+      footers.put(file.getIdentity(), new Entry(footer, storedBytes, fileEnd));
     }
   }
 }

@@ -1,4 +1,4 @@
-package io.lineal.cli;
+package io.lineal.storage.s3;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
