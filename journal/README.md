@@ -28,6 +28,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [row-level-statements](row-level-statements.md) | `DELETE`, `UPDATE` and `MERGE` |
 | [delete-files](delete-files.md) | Reading Iceberg's deletes |
 | [table-directories](table-directories.md) | Table directories that other engines change |
+| [store-registry](store-registry.md) | One interface for stores, with declared capabilities |
 | [volume-identity](volume-identity.md) | Recognizing a warehouse whose mount may be missing |
 | [closed-defaults](closed-defaults.md) | Tokens by default, private files and renewable credentials |
 | [consistent-reads](consistent-reads.md) | Pinning one state of several tables without a lock |

@@ -27,8 +27,8 @@ A model that wrote none of those changes compared each with the later code, and 
 | Deleted expected failure | Its behavior is asserted by |
 | --- | --- |
 | Two reruns of an interrupted swap or move | `KilledTransactionContract`, at every write |
-| Another file system in place of a mount | `VolumesTest.otherDirectoryIsAnOutageOnlyOnAnotherFileSystem` |
-| The cleanup of a job that is restored without its mount | `VolumesTest.restoredDirectoryDoesNotNeedItsFormerMount`, for any request and not through a cleanup |
+| Another file system in place of a mount | `VolumeGuardTest.otherDirectoryIsAnOutageOnlyOnAnotherFileSystem` |
+| The cleanup of a job that is restored without its mount | `VolumeGuardTest.restoredDirectoryDoesNotNeedItsFormerMount`, for any request and not through a cleanup |
 | An earlier release's first table with a `data_directory` | Nothing. Such a job is now planned again, and the probe of its parent no longer exists |
 | A lost job's creation blocks another letter case | `RestCommitTest.creationOfALostJobDoesNotBlockAnotherLetterCase` |
 | Two ambiguous CSV files | `FileInputTest`, which requires their refusal |

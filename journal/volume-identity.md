@@ -5,7 +5,7 @@ The 18 notes in [bugs/mounts](bugs/mounts) added, one case at a time: a probe in
 a probe that a worker truncates to confirm it, the inodes of each ancestor, and a logged count of mounts. Each inferred afterwards which directory a job had meant,
 and two known issues remained: a new leader took another file system for a restored warehouse, and cleanup took a restored warehouse for a missing mount.
 
-**Decision.** The submit records the answer. `OutputVolumes` pins the random id in each root's `.lineal-volume`, and `MountedStore` compares it before and after every request
+**Decision.** The submit records the answer. `OutputVolumes` pins the random id in each root's `.lineal-volume`, and `VolumeGuard` compares it before and after every request
 of a batch's writer, a transaction, a catalog update and a cleanup. The commit protocol no longer knows about mounts. The state directory already had such a file, its put-if-absent probe, and shares the check.
 
 | Option, judged by reasoning | Verdict |
@@ -30,3 +30,41 @@ Deleting only the file of an interrupted write seemed enough. `VanishingMountTes
 A pending job of an earlier release gets its volumes when it is planned again.
 
 **Cost.** Two reads of 36 bytes per guarded request, against one synced write and one deletion per job and table before; not timed.
+
+## One guard
+
+The checks had grown to 15 classes in 6 modules, and a caller had to know which of them to combine. The file store asked only for the mounts of its process, the planner also for the records,
+and the command line had a second kind of record with its own way to find a mount point. Now `VolumeGuard` is the only public class, and `KnownMounts` has all three sources.
+So the file store and the election's probe also respect the records, and the record of `--state` also sees a bind mount, which has its parent's device number.
+Outside remain the logged `Volume`, the choice of a job's roots (`OutputVolumes`), the leader's check (`VolumeTasks`) and the scheduler's view of it (`VolumeStatus`).
+
+| Option, judged by reasoning | Verdict |
+| --- | --- |
+| An `init` command, and no write to a root without its marker | Closes the last loss, but breaks every script that writes to a new directory |
+| `FileStore` pins each volume for the life of its process | A coordinator would refuse a warehouse that was deleted and created again. The pin stays per job |
+| Workers read the records too | A worker in a container can share them with a coordinator. It would report an outage for a mount that it never had, and the job would wait instead of failing |
+
+## A state directory that has vanished
+
+A coordinator that starts below an unknown, empty mount point begins a new cluster, and ran used keys again once their snapshots had expired. The only evidence that survives is beside the tables, so `ClusterMarkers` leaves the state directory's id there.
+
+| Option, judged by reasoning | Verdict |
+| --- | --- |
+| One owner per warehouse | Clusters share warehouses. The marker's name has the path of `--state` instead |
+| Refuse every write | Deleting a test cluster's directory would block its warehouse, although a job without a key has the same result on any cluster |
+| One marker per key | Refuses only the used keys, but needs an expiry and one more write per job |
+| `cluster-id` as the id | Backups omit it. They keep the put-if-absent probe |
+
+A job with a key costs one or two more reads. The marker is written at the submit, and a failure is only logged, because a leader that cannot write must accept the job to be replaced.
+A job that changes only the names of a REST catalog has no directory for a marker, which remains a known issue. The change meets restores, which keep the id (`RestoredStateTest`), REST catalogs, S3 warehouses and second clusters (`VanishedStateTest`).
+
+## A final drop marker
+
+After `DROP TABLE`, delayed copies of a version and of the hint are the same two objects that a restore of a table without snapshots writes. Nothing can tell them apart, so the marker now wins:
+such a table has no rows to lose, and deleting the marker opens it. Empty markers of earlier releases keep their meaning.
+
+| Option, judged by reasoning | Verdict |
+| --- | --- |
+| Compare the times of the version and the marker | A paused writer links a file that is older than the marker |
+| A third object that a restore also writes | A third delayed request writes it |
+| Leave a hint with version 0, which a late put-if-absent cannot replace | A copy that keeps existing files would hide a table with rows, and the drop would race with each repair of the hint |

@@ -31,7 +31,7 @@ final class DataDirectory implements AutoCloseable {
   DataDirectory(Path parent, Duration cleanupInterval) {
     try {
       directory = LockedDirectory.createDirectory(parent, PREFIX);
-      directory.cleanAbandonedSiblings(DataDirectory::deleteDirectory);
+      directory.cleanOrphanedSiblings(DataDirectory::deleteDirectory);
       directory.cleanSiblingsWithoutLock(DataDirectory::deleteDirectory);
     } catch (IOException e) {
       throw new LinealException(
@@ -48,7 +48,7 @@ final class DataDirectory implements AutoCloseable {
             return;
           }
           try {
-            directory.cleanAbandonedSiblings(LockedDirectory::deleteDirectory);
+            directory.cleanOrphanedSiblings(LockedDirectory::deleteDirectory);
           } catch (IOException | UncheckedIOException e) {
             LOG.log(Level.WARNING, "Cannot look for dead workers beside " + getPath() + ": " + e);
           }

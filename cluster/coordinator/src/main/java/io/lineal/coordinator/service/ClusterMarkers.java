@@ -12,7 +12,6 @@ import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogRegistry;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -55,7 +54,6 @@ final class ClusterMarkers {
     // A table outside the warehouse was in its parent's volume while it was created.
     plan.volumes().stream()
         .map(volume -> formatMarkerUri(Uris.getParentUri(volume.rootUri())))
-        .filter(uri -> Files.isReadable(Uris.convertToPath(uri)))
         .forEach(uri -> checkMarker(uri, stateId));
     List<String> missingUris =
         streamDirectoryUris(plan, warehouse)
@@ -89,7 +87,7 @@ final class ClusterMarkers {
 
   /** Returns false if the marker is missing. */
   private boolean checkMarker(String markerUri, String stateId) {
-    byte[] content = store.readObject(markerUri);
+    byte[] content = readMarker(markerUri);
     if (content != null && new String(content, UTF_8).lines().noneMatch(stateId::equals)) {
       throw new LinealException(
           ErrorCode.INVALID_ARGUMENT,
@@ -97,6 +95,18 @@ final class ClusterMarkers {
               .formatted(stateUri, markerUri, stateId));
     }
     return content != null;
+  }
+
+  /** Credentials for a job's tables need not cover the directory above them. */
+  private byte @Nullable [] readMarker(String markerUri) {
+    try {
+      return store.readObject(markerUri);
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.ACCESS_DENIED) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   /** A leader that cannot write still accepts the job, whose failure lets a standby take over. */

@@ -175,16 +175,19 @@ public final class LocalJobService implements SessionJobService {
     try {
       return callLeader(submit);
     } catch (LinealException e) {
-      throw explainRefusal(
-          e, request.warehouse() != null ? request.warehouse() : config.defaultWarehouse());
+      throw explainRefusal(e, planner.getWarehouse(request), volumeGuard, this::reportMissingMount);
     }
   }
 
   /**
    * Returns the error for a refused submit. One that lacks its warehouse's mount starts no job
-   * whose failed write would make a standby take over, so the leader is told here.
+   * whose failed write would make a standby take over, so {@code failureListener} gets its URI.
    */
-  private LinealException explainRefusal(LinealException refusal, @Nullable String warehouse) {
+  static LinealException explainRefusal(
+      LinealException refusal,
+      @Nullable String warehouse,
+      VolumeGuard volumeGuard,
+      Consumer<String> failureListener) {
     if (warehouse == null
         || (refusal.getCode() != ErrorCode.TABLE_NOT_FOUND
             && refusal.getCode() != ErrorCode.STORE_UNAVAILABLE)) {
@@ -192,11 +195,18 @@ public final class LocalJobService implements SessionJobService {
     }
     String warehouseUri = TableDefinitions.normalizeWarehouse(warehouse);
     LinealException missingMount = volumeGuard.findMissingMount(warehouseUri);
+    if (missingMount == null) {
+      return refusal;
+    }
+    failureListener.accept(warehouseUri);
+    return missingMount;
+  }
+
+  private void reportMissingMount(String warehouseUri) {
     Leader leader = leadership.findLeader();
-    if (missingMount != null && leader != null) {
+    if (leader != null) {
       leader.recordMissingMount(warehouseUri);
     }
-    return Objects.requireNonNullElse(missingMount, refusal);
   }
 
   @Override

@@ -61,12 +61,12 @@ public final class LockedDirectory implements Closeable {
   }
 
   /** Passes each of this user's siblings with the same prefix and an ended owner to the cleaner. */
-  public void cleanAbandonedSiblings(Cleaner cleaner) throws IOException {
+  public void cleanOrphanedSiblings(Cleaner cleaner) throws IOException {
     for (Path sibling : Directories.listChildren(path.resolveSibling("."))) {
       String name = sibling.getFileName().toString();
       // Closing a second channel on one of this process's lock files would release the lock.
       if (name.startsWith(prefix) && !name.startsWith(prefix + PROCESS_TOKEN)) {
-        cleanIfAbandoned(sibling, cleaner);
+        cleanIfOrphaned(sibling, cleaner);
       }
     }
   }
@@ -112,7 +112,7 @@ public final class LockedDirectory implements Closeable {
     lock.close();
   }
 
-  /** The file gets its name only once it is locked, so the directory never looks abandoned. */
+  /** The file gets its name only once it is locked, so the directory never looks orphaned. */
   private static FileChannel createLock(Path directory) throws IOException {
     Path newFile = directory.resolve(NEW_LOCK_FILE);
     FileChannel channel =
@@ -131,7 +131,7 @@ public final class LockedDirectory implements Closeable {
     }
   }
 
-  private void cleanIfAbandoned(Path directory, Cleaner cleaner) {
+  private void cleanIfOrphaned(Path directory, Cleaner cleaner) {
     try (FileChannel channel =
         FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.WRITE)) {
       if (Files.getOwner(directory, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(path))

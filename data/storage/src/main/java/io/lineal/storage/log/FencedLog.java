@@ -137,17 +137,17 @@ public final class FencedLog {
    */
   public boolean takeOver(byte[] leaderInfo) {
     checkRole(false);
-    boolean isBehind = false;
+    boolean hasUnreadEntries = false;
     // Only once, so that the listing does not lose every race against a leader that still appends.
     if (gapCheckEpoch != getEpoch()) {
-      isBehind = checkNoGap();
+      hasUnreadEntries = checkNoGap();
       gapCheckEpoch = getEpoch();
     }
     // An earlier attempt that arrived late may have been superseded, so it must not count as ours.
     String attemptId = writerId + "#" + ++takeoverAttemptCount;
     // The number may be free only because it has been truncated.
     if (!createEntry(LogObject.Kind.TAKEOVER, attemptId, leaderInfo)
-        || isBehind
+        || hasUnreadEntries
         || isNextEntryTruncated()) {
       return false;
     }
@@ -302,12 +302,12 @@ public final class FencedLog {
             .max(Comparator.naturalOrder())
             .orElse(nextUri);
     // In this order: an entry is created before later ones, and deleted after its snapshot.
-    boolean isBehind = lastUri.compareTo(nextUri) > 0;
-    if (isBehind && store.findObject(nextUri) == null && !isNextEntryTruncated()) {
+    boolean hasUnreadEntries = lastUri.compareTo(nextUri) > 0;
+    if (hasUnreadEntries && store.findObject(nextUri) == null && !isNextEntryTruncated()) {
       throw LogObject.createCorruptionException(
           nextUri, "it is missing, although entry " + Uris.getFileName(lastUri) + " exists");
     }
-    return isBehind;
+    return hasUnreadEntries;
   }
 
   private boolean isNextEntryTruncated() {

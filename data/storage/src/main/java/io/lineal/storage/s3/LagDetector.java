@@ -12,7 +12,7 @@ import java.util.Set;
  */
 final class LagDetector {
   /** What a second request costs on top of its own time; the leader's reaction time is the same. */
-  static final long REACTION_NANOS = 750_000_000;
+  static final long RETRY_OVERHEAD_NANOS = 750_000_000;
 
   /** A request's latency, expressed as the bytes that a connection moves in that time. */
   private static final long LATENCY_BYTES = 1 << 20;
@@ -51,7 +51,8 @@ final class LagDetector {
         Math.max(
             computeNanosPerByte(transfer, nowNanos) * (transfer.getTotalBytes() - byteCount),
             (double) (nowNanos - transfer.getProgressNanos()));
-    return delayNanos > alternativeNanos + REACTION_NANOS && remainingNanos > alternativeNanos;
+    return delayNanos > alternativeNanos + RETRY_OVERHEAD_NANOS
+        && remainingNanos > alternativeNanos;
   }
 
   /**

@@ -147,7 +147,7 @@ final class S3Retrier {
           throw new LinealException(
               code,
               "S3 %s of %s failed: %s; %s"
-                  .formatted(operation, location, describeFailure(e), getRemedy(code)),
+                  .formatted(operation, location, describeFailure(e), getErrorHint(code)),
               e);
         }
       }
@@ -209,7 +209,7 @@ final class S3Retrier {
     return Objects.toString(failure.getMessage(), failure.toString());
   }
 
-  private static String getRemedy(ErrorCode code) {
+  private static String getErrorHint(ErrorCode code) {
     return switch (code) {
       case ACCESS_DENIED ->
           "check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the AWS profile or role, and the bucket policy";

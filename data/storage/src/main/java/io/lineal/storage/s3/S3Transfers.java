@@ -233,7 +233,7 @@ final class S3Transfers implements AutoCloseable {
                 transfer.abortTransfer();
               }
             },
-            LagDetector.REACTION_NANOS,
+            LagDetector.RETRY_OVERHEAD_NANOS,
             CHECK_INTERVAL_NANOS,
             TimeUnit.NANOSECONDS);
     detector.startTransfer(transfer);

@@ -11,16 +11,21 @@ import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rename and an edit of the mount table stand for an unmount. */
 class VolumeGuardTest {
@@ -145,6 +150,74 @@ class VolumeGuardTest {
     Files.writeString(mountTable.file(), "");
     assertThatThrownBy(() -> worker.checkWorkerVolume(volume))
         .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+  }
+
+  /** The oracle is a map, which gets a request only while the volume is mounted. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void randomRequestsMatchAModelAcrossUnmounts(int seed) throws IOException {
+    Random random = new Random(seed);
+    Store guarded = guardStore(store);
+    Map<String, Byte> expectedContents = new TreeMap<>();
+    boolean isMounted = true;
+    for (int step = 0; step < 300; step++) {
+      if (random.nextInt(8) == 0) {
+        if (isMounted) {
+          unmountRoot();
+        } else {
+          Files.move(root.resolveSibling("disk"), root, StandardCopyOption.REPLACE_EXISTING);
+        }
+        isMounted = !isMounted;
+      }
+      String uri = "%s/t/d%d/f%d".formatted(rootUri, random.nextInt(3), random.nextInt(3));
+      Runnable request =
+          createRequest(random.nextInt(6), guarded, uri, (byte) step, expectedContents);
+      if (isMounted) {
+        request.run();
+      } else {
+        assertThatThrownBy(request::run)
+            .hasFieldOrPropertyWithValue("code", ErrorCode.STORE_UNAVAILABLE);
+        assertThat(root).isEmptyDirectory();
+      }
+    }
+  }
+
+  /** The request changes {@code expectedContents} only after the store has confirmed it. */
+  private Runnable createRequest(
+      int kind, Store guarded, String uri, byte value, Map<String, Byte> expectedContents) {
+    byte[] content = {value};
+    return switch (kind) {
+      case 0 ->
+          () -> {
+            guarded.putObject(uri, List.of(ByteBuffer.wrap(content)));
+            expectedContents.put(uri, value);
+          };
+      case 1 ->
+          () ->
+              assertThat(guarded.putIfAbsent(uri, content))
+                  .isEqualTo(expectedContents.putIfAbsent(uri, value) == null);
+      case 2 ->
+          () -> {
+            guarded.completeWrite(guarded.prepareWrite(uri, content));
+            expectedContents.put(uri, value);
+          };
+      case 3 ->
+          () -> {
+            guarded.deleteObjects(List.of(uri));
+            expectedContents.remove(uri);
+          };
+      case 4 ->
+          () -> {
+            byte[] actual = guarded.readObject(uri);
+            assertThat(actual == null ? null : Byte.valueOf(actual[0]))
+                .isEqualTo(expectedContents.get(uri));
+          };
+      default ->
+          () ->
+              assertThat(guarded.listObjects(rootUri + "/t"))
+                  .map(Store.ObjectInfo::uri)
+                  .containsExactlyElementsOf(expectedContents.keySet());
+    };
   }
 
   private Store guardStore(Store delegate) {

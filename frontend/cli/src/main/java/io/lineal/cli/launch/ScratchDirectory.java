@@ -33,7 +33,7 @@ public final class ScratchDirectory implements Closeable {
   /** Creates a directory in {@code root}, or in the system's temporary directory if it is null. */
   public static ScratchDirectory create(@Nullable Path root) throws IOException {
     LockedDirectory directory = LockedDirectory.createDirectory(getParent(root), PREFIX);
-    directory.cleanAbandonedSiblings(ScratchDirectory::deleteAllButLogs);
+    directory.cleanOrphanedSiblings(ScratchDirectory::deleteAllButLogs);
     return new ScratchDirectory(directory);
   }
 
@@ -71,7 +71,7 @@ public final class ScratchDirectory implements Closeable {
   /** Passes each log root of {@code scope} that an ended process has left to {@code cleaner}. */
   void cleanAbandonedLogs(String scope, Consumer<Path> cleaner) throws IOException {
     Path relativeRoot = path.relativize(getLogRoot(scope));
-    directory.cleanAbandonedSiblings(
+    directory.cleanOrphanedSiblings(
         sibling -> {
           if (Files.isDirectory(sibling.resolve(relativeRoot))) {
             cleaner.accept(sibling.resolve(relativeRoot).normalize());

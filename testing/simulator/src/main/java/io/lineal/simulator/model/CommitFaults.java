@@ -57,9 +57,9 @@ public final class CommitFaults {
     }
     Store objects = world.store.getObjects();
     logBackup.clear();
-    for (Store.ObjectInfo object : objects.listObjects(FaultyStore.LOG_DIRECTORY)) {
+    for (Store.ObjectInfo object : objects.listObjects(SimulatedStore.LOG_DIRECTORY)) {
       logBackup.put(
-          object.uri().substring(FaultyStore.LOG_DIRECTORY.length()),
+          object.uri().substring(SimulatedStore.LOG_DIRECTORY.length()),
           Objects.requireNonNull(objects.readObject(object.uri())));
     }
     world.clientsByJobId.values().forEach(SimulatedClient::recordBackup);
@@ -76,7 +76,7 @@ public final class CommitFaults {
     world.loop.scheduleAction(
         RESTORE_MILLIS + Math.max(0, lastRequestMillis - world.loop.getNowMillis()),
         () -> {
-          writeBackup(FaultyStore.LOG_DIRECTORY);
+          writeBackup(SimulatedStore.LOG_DIRECTORY);
           world.warehouse.damageCheckpoints(1);
           world.clientsByJobId.values().forEach(SimulatedClient::recordRestore);
           world.countEvent(Counter.RESTORED_LOG);
@@ -94,7 +94,7 @@ public final class CommitFaults {
       return;
     }
     world.countEvent(Counter.COPIED_LOG);
-    String directory = FaultyStore.STATE_DIRECTORY + "/copy";
+    String directory = SimulatedStore.STATE_DIRECTORY + "/copy";
     writeBackup(directory);
     if (world.random.nextBoolean()) {
       // The copy then cannot search the tables, and is cleaned without its commits.

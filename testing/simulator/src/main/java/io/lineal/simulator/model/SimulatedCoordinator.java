@@ -57,7 +57,7 @@ public final class SimulatedCoordinator {
 
   SimulatedCoordinator(World world, String logDirectory) {
     this.committer = new SimulatedCommitter(world);
-    this.isCopy = !logDirectory.equals(FaultyStore.LOG_DIRECTORY);
+    this.isCopy = !logDirectory.equals(SimulatedStore.LOG_DIRECTORY);
     this.world = world;
     this.process = new PausableExecutor(world.loop);
     this.log = new FencedLog(world.store, logDirectory, "coordinator-" + world.allocateId());

@@ -61,7 +61,8 @@ public final class Simulation {
 
   /** Starts a coordinator that takes over whether or not the leader is alive. */
   public void startCoordinator() {
-    SimulatedCoordinator coordinator = new SimulatedCoordinator(world, FaultyStore.LOG_DIRECTORY);
+    SimulatedCoordinator coordinator =
+        new SimulatedCoordinator(world, SimulatedStore.LOG_DIRECTORY);
     world.coordinators.add(coordinator);
     coordinator.startTakeover();
   }

@@ -24,7 +24,7 @@ public final class World {
   final SchedulerConfig config;
   final CommitFaults commitFaults = new CommitFaults(this);
   final ModelWarehouse warehouse;
-  final FaultyStore store;
+  final SimulatedStore store;
   final List<SimulatedWorker> workers = new ArrayList<>();
   final List<SimulatedCoordinator> coordinators = new ArrayList<>();
   final Map<String, SimulatedClient> clientsByJobId = new HashMap<>();
@@ -73,7 +73,7 @@ public final class World {
             Long.MAX_VALUE);
     this.partitionBytes = random.nextInt(3) == 0 ? 10_000_000 : 100;
     this.warehouse = new ModelWarehouse(this);
-    this.store = new FaultyStore(this);
+    this.store = new SimulatedStore(this);
   }
 
   long allocateId() {

@@ -7,10 +7,12 @@ import io.lineal.client.JobRequest;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.Volume;
+import io.lineal.fixtures.MinioServer;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.testsupport.KnownIssue;
+import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rename stands for the unmount of the state directory, which no process knows as a mount. */
@@ -130,6 +134,33 @@ class VanishedStateTest {
       JobRequest request = runKeyAndLoseState(catalog, "CREATE NAMESPACE n", "DROP NAMESPACE n");
 
       assertThatThrownBy(() -> fixture.getService().submitJob(request))
+          .hasMessageContaining(Volume.CLUSTER_MARKER_PREFIX);
+    }
+  }
+
+  @Slow
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE t SELECT 1 AS id",
+        "INSERT OVERWRITE DIRECTORY 's3a://bucket/exports/d' USING parquet OPTIONS (atomic 'false') SELECT 1 AS id"
+      })
+  void keyOfAWriteToAnObjectStoreIsRefused(String sql) throws Exception {
+    try (MinioServer minio = MinioServer.startServer(directory.resolve("minio"), "bucket");
+        BackupFixture remote =
+            new BackupFixture(
+                directory.resolve("remote"),
+                minio.getEnvironment(),
+                Uris.convertToUri(directory.resolve("remote-state")),
+                "s3://bucket/warehouse")) {
+      remote.startCluster();
+      remote.waitForSuccess(remote.submitJob(sql, "first"));
+      remote.waitForSuccess(remote.submitJob(sql, "second"));
+      remote.stopCluster();
+      Directories.deleteRecursively(directory.resolve("remote-state"));
+      remote.startCluster();
+
+      assertThatThrownBy(() -> remote.submitJob(sql, "third"))
           .hasMessageContaining(Volume.CLUSTER_MARKER_PREFIX);
     }
   }

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The store of the log and of table metadata, whose requests fail with every possible outcome. */
-final class FaultyStore implements Store {
+final class SimulatedStore implements Store {
   static final String STATE_DIRECTORY = "file:///state";
   static final String LOG_DIRECTORY = STATE_DIRECTORY + "/log";
 
@@ -19,7 +19,7 @@ final class FaultyStore implements Store {
   private final MemoryStore fileSystem = new MemoryStore();
   private final Store objects;
 
-  FaultyStore(World world) {
+  SimulatedStore(World world) {
     this.world = world;
     // While it is unmounted, the state directory shows the mount point's own files.
     Store mountPoint = new MemoryStore();
