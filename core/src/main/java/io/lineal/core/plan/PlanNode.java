@@ -214,6 +214,24 @@ public sealed interface PlanNode {
    */
   record OncePerPartition(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
+  /**
+   * Emits either the rows that stay in their task, or those that move, followed by a row id of
+   * their destination. It fails unless the input has exactly the rows that {@code routes} counts.
+   *
+   * @param key a BIGINT over the input that is never NULL
+   * @param routes for each key of the task, in ascending order: the key, its row count, and NULL if
+   *     its rows stay, or else their destination modulo the task count
+   * @param readsEveryTask whether the input is read even if {@code routes} selects no row
+   */
+  record Route(
+      PlanNode input,
+      Expression key,
+      PlanNode routes,
+      boolean emitsMovedRows,
+      boolean readsEveryTask,
+      List<DataType> outputTypes)
+      implements PlanNode {}
+
   /** Stores the task's rows of {@code input}, and then emits those of {@code body}. */
   record Buffer(PlanNode input, PlanNode body, List<DataType> outputTypes) implements PlanNode {}
 
@@ -289,6 +307,7 @@ public sealed interface PlanNode {
       case FirstRowMark node -> List.of(node.input());
       case Speculation node -> List.of(node.optimistic(), node.exact());
       case DuplicateCheck node -> List.of(node.input(), node.pairs());
+      case Route node -> List.of(node.input(), node.routes());
       case Buffer node -> List.of(node.input(), node.body());
       case ExceptionMerge node -> List.of(node.input(), node.exceptionIds(), node.rows());
       case Filter node -> List.of(node.input());

@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.execution.streaming.RouteOperator;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
@@ -201,6 +202,9 @@ final class OperatorFactory {
               node.scanStageId() == 0 ? taskCount : job.getStage(node.scanStageId()).taskCount(),
               taskCount);
       case PlanNode.OncePerPartition node -> createOncePerPartition(node);
+      case PlanNode.Route node ->
+          new RouteOperator(
+              resources, createInput(node), createOperator(node.routes()), node, taskCount);
       case PlanNode.Buffer node -> createBuffer(node);
       case PlanNode.BufferRead _ -> {
         TaskBuffer buffer = enclosingBuffers.getLast();

@@ -78,6 +78,13 @@ final class TransientColumns {
         addNode(filter.input(), columns);
         addNode(filter.rowIds(), Set.of());
       }
+      case PlanNode.Route route -> {
+        Set<Integer> inputColumns = getAllColumns(route.input());
+        inputColumns.retainAll(columns);
+        removeRetainedColumns(route.key(), inputColumns);
+        addNode(route.input(), inputColumns);
+        addNode(route.routes(), Set.of());
+      }
       case PlanNode.DuplicateCheck check -> {
         Set<Integer> inputColumns = new HashSet<>(columns);
         check.digest().forEach(word -> removeRetainedColumns(word, inputColumns));

@@ -32,6 +32,9 @@ public final class PrefixClustering {
   public static boolean appliesTo(PlanNode root, IntFunction<StageOutput> outputByStageId) {
     return switch (root) {
       case PlanNode.RowLookup _, PlanNode.ExceptionMerge _ -> true;
+      // Moved rows are sorted if a task has many partitions, which clustering would mix again.
+      case PlanNode.Union union when isRouted(union.inputs().getFirst()) ->
+          !(union.inputs().getLast() instanceof PlanNode.Sort);
       case PlanNode.Project project -> appliesTo(project.input(), outputByStageId);
       case PlanNode.ShuffleRead read ->
           outputByStageId.apply(read.stageId()) instanceof StageOutput.Shuffle shuffle
@@ -43,9 +46,17 @@ public final class PrefixClustering {
 
   /** Returns whether each page of {@code root} is a selection from one whole page of a scan. */
   public static boolean appliesToScan(PlanNode root) {
-    return root instanceof PlanNode.Project project
-        ? appliesToScan(project.input())
-        : root instanceof PlanNode.ExceptionMerge;
+    return switch (root) {
+      case PlanNode.Project _, PlanNode.Union _, PlanNode.Route _ ->
+          appliesToScan(root.getInputs().getFirst());
+      default -> root instanceof PlanNode.ExceptionMerge;
+    };
+  }
+
+  private static boolean isRouted(PlanNode plan) {
+    return plan instanceof PlanNode.Project project
+        ? isRouted(project.input())
+        : plan instanceof PlanNode.Route;
   }
 
   public Page clusterRows(Page page) {

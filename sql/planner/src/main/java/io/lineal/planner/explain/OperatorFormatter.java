@@ -122,6 +122,9 @@ final class OperatorFormatter {
       case PlanNode.DefaultRow node -> "DefaultRow with row id $" + node.rowIdColumn();
       case PlanNode.OncePerPartition _ -> "OncePerPartition";
       case PlanNode.Buffer _ -> "Buffer the first input for the second";
+      case PlanNode.Route node ->
+          "Route by %s: rows that %s"
+              .formatted(formatExpression(node.key()), node.emitsMovedRows() ? "move" : "stay");
       case PlanNode.BufferRead _ -> "BufferRead";
       case PlanNode.Window node ->
           "Window by %s order %s %s"

@@ -104,6 +104,7 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
   static List<Expression> getExpressions(PlanNode plan) {
     return switch (plan) {
       case PlanNode.Filter node -> List.of(node.predicate());
+      case PlanNode.Route node -> List.of(node.key());
       case PlanNode.PythonMap node -> List.of(node.call());
       case PlanNode.Project node -> node.expressions();
       case PlanNode.Values node -> Lists.flatMap(node.rows(), row -> row);

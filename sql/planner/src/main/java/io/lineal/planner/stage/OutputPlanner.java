@@ -244,6 +244,20 @@ record OutputPlanner(StageContext context) {
       Fragment rows, List<ColumnReference> keys, Estimate size, TableLayout layout) {
     Fragment clustered = rows;
     if (!rows.isGroupedBy(keys)) {
+      double targetBytes = layout.fileOptions().targetFileBytes();
+      RoutePlanner router = new RoutePlanner(context, rows, keys, size, targetBytes);
+      if (router.isWorthwhile()) {
+        int taskCount = context.graph().getTaskCount(rows.taskCount());
+        return router.routeRows(
+            Math.clamp(
+                size.getByteCount() / context.sizing().slotCount(),
+                MIN_BUCKET_SIZE * targetBytes,
+                MAX_BUCKET_SIZE * targetBytes),
+            moved ->
+                size.countGroups(keys) / taskCount <= MAX_UNSORTED_PARTITION_COUNT
+                    ? moved
+                    : SortPlanner.addSort(moved, Lists.map(keys, Ordering::createAscending)));
+      }
       List<Assignment> assignments = new ArrayList<>();
       List<ColumnReference> shuffleKeys =
           addBucketKey(keys, rows.columns(), countBuckets(keys, size, layout), assignments);

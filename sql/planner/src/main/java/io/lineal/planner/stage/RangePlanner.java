@@ -44,17 +44,23 @@ record RangePlanner(StageContext context) {
   /** Returns a fragment with the rows of {@code plan} that several stages can start with. */
   Fragment makeRepeatable(Fragment source, LogicalNode plan) {
     Estimate size = context.estimateSize(plan);
-    boolean selective = size.getByteCount() < source.traits().inputBytes() / 4;
     boolean repeatable =
-        (Plans.isCheapToRepeat(plan) && !selective)
+        (Plans.isCheapToRepeat(plan) && !isSelective(source, size))
             || source.root() instanceof PlanNode.ShuffleRead;
     return repeatable ? source : context.graph().materializeFragment(source, size, "");
+  }
+
+  private static boolean isSelective(Fragment source, Estimate size) {
+    return size.getByteCount() < source.traits().inputBytes() / 4;
   }
 
   Fragment partitionByRange(Fragment source, Sort sort) {
     Estimate size = context.estimateSize(sort);
     // The sample and the shuffle must see the same rows.
-    Fragment input = makeRepeatable(source, sort.input());
+    Fragment input =
+        Rescans.canRescan(source) && !isSelective(source, size)
+            ? source
+            : makeRepeatable(source, sort.input());
     ColumnReference hash = context.registry().createColumn("", DataType.BIGINT, List.of());
     Fragment hashed = addRowHash(input, Ordering.getColumns(sort.orderings()), hash, size);
     List<Ordering> orderings = sort.orderings();
@@ -75,9 +81,13 @@ record RangePlanner(StageContext context) {
     if (!new SortPlanner(context).needsSeveralTasks(size)) {
       taskCount.expectSingleTask();
     }
+    List<ColumnReference> keyColumns = Ordering.getColumns(orderings);
+    Fragment sampled =
+        Rescans.canRescan(input)
+            ? Rescans.selectColumns(hashed, Lists.removeDuplicates(Lists.append(keyColumns, hash)))
+            : hashed;
     PlanNode.BroadcastRead sample =
-        planSample(
-            hashed, Ordering.getColumns(orderings), hash, countBuckets(input, taskCount), size);
+        planSample(sampled, keyColumns, hash, countBuckets(input, taskCount), size);
     List<SortKey> keys = rows.getSortKeys(orderings);
     return context
         .graph()

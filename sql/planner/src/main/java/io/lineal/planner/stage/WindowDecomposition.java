@@ -230,7 +230,7 @@ final class WindowDecomposition {
     return summary.totals().getLast().column();
   }
 
-  private static WindowFunction createFunction(
+  static WindowFunction createFunction(
       Aggregation call, boolean rangeFrame, BoundKind start, BoundKind end) {
     return new WindowFunction(
         call.column(),
