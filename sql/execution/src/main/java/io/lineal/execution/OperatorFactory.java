@@ -1,6 +1,5 @@
 package io.lineal.execution;
 
-import io.lineal.execution.streaming.RouteOperator;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
@@ -40,6 +39,7 @@ import io.lineal.execution.streaming.LimitOperator;
 import io.lineal.execution.streaming.PageSplitOperator;
 import io.lineal.execution.streaming.ProjectOperator;
 import io.lineal.execution.streaming.RangeOperator;
+import io.lineal.execution.streaming.RouteOperator;
 import io.lineal.execution.streaming.TaskBuffer;
 import io.lineal.execution.streaming.TaskIndexOperator;
 import io.lineal.execution.streaming.ValuesOperator;

@@ -1,26 +1,26 @@
 package io.lineal.execution.streaming;
 
-import io.lineal.core.column.Page;
-import java.util.stream.IntStream;
-import io.lineal.core.type.DataType;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression;
-import io.lineal.execution.runtime.BatchResources;
-import io.lineal.core.column.PageBuilder;
-import io.lineal.execution.runtime.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import io.lineal.core.error.LinealException;
-import java.util.List;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.table.RowIds;
-import java.util.Arrays;
-import java.util.ArrayList;
 import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.LongColumn;
-import io.lineal.execution.runtime.Columns;
-import io.lineal.execution.runtime.Operator;
+import io.lineal.core.column.Page;
+import io.lineal.core.column.PageBuilder;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.table.RowIds;
+import io.lineal.core.type.DataType;
+import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Columns;
+import io.lineal.execution.runtime.MemoryReservation;
+import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates a {@link PlanNode.Route}. */
 public final class RouteOperator implements Operator {
@@ -59,7 +59,10 @@ public final class RouteOperator implements Operator {
     if (!node.readsEveryTask() && IntStream.range(0, task.keys.length).noneMatch(task::isEmitted)) {
       return PageSource.EMPTY;
     }
-    return keyedInput.openTask(taskIndex).transformPages(task::selectRows).runAtEnd(task::checkCounts);
+    return keyedInput
+        .openTask(taskIndex)
+        .transformPages(task::selectRows)
+        .runAtEnd(task::checkCounts);
   }
 
   private static LongColumn getLongs(Page page, int column) {

@@ -3,6 +3,7 @@ package io.lineal.planner.stage;
 import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.PartitionField;
@@ -166,7 +167,7 @@ record OutputPlanner(StageContext context) {
     }
     return layout.order().clustersPartitions() && !isArrangedByQuery(rows.plan())
         ? clusterRows(planRows(rows.plan()), keys, size, layout)
-        : planRows(sortByPartition(rows.plan(), keys));
+        : sortByPartition(rows.plan(), keys);
   }
 
   /** Returns among how many partitions a batch can divide its rows and still write large files. */
@@ -229,14 +230,28 @@ record OutputPlanner(StageContext context) {
   }
 
   /** Keeps the query's tasks, and its order of the rows within each file. */
-  private LogicalNode sortByPartition(LogicalNode plan, List<ColumnReference> keys) {
+  private Fragment sortByPartition(LogicalNode plan, List<ColumnReference> keys) {
     LogicalNode rows = RowOrder.exposeKeys(plan, context.registry());
     List<Ordering> orderings = RowOrder.findOrder(rows).keys();
     List<Ordering> leading = orderings.subList(0, Math.min(keys.size(), orderings.size()));
-    return Ordering.getColumns(leading).containsAll(keys)
-        ? plan
-        : new Sort(
-            rows, Lists.concat(Lists.map(keys, Ordering::createAscending), orderings), false);
+    if (Ordering.getColumns(leading).containsAll(keys)) {
+      return planRows(plan);
+    }
+    Fragment input = planRows(rows);
+    return SortPlanner.addSort(
+        orderings.isEmpty() ? input : input.withRoot(removeSort(input.root()), input.columns()),
+        Lists.concat(Lists.map(keys, Ordering::createAscending), orderings));
+  }
+
+  /** Removes the query's sort of each task, unless a volatile call can observe it. */
+  private static PlanNode removeSort(PlanNode plan) {
+    return switch (plan) {
+      case PlanNode.Sort sort -> sort.input();
+      case PlanNode.Project node
+          when node.expressions().stream().noneMatch(Expressions::isVolatile) ->
+          new PlanNode.Project(removeSort(node.input()), node.expressions(), node.outputTypes());
+      default -> plan;
+    };
   }
 
   /** Sends each table partition to as few tasks as its size and the slot count allow. */

@@ -1,20 +1,20 @@
 package io.lineal.planner.stage;
 
 import io.lineal.core.file.FileFormat;
-import java.util.stream.IntStream;
-import io.lineal.core.type.DataType;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Lists;
-import java.util.stream.Stream;
-import java.util.Collection;
-import java.util.List;
-import io.lineal.core.table.TableScan;
-import java.util.TreeSet;
-import io.lineal.planner.logical.Expressions;
-import java.util.Set;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Lets a further stage evaluate a fragment that streams the rows of Parquet files, in place of
@@ -58,7 +58,11 @@ final class Rescans {
   private static boolean streamsFiles(PlanNode plan) {
     return switch (plan) {
       case PlanNode.Scan node -> node.scan().format() == FileFormat.PARQUET;
-      case PlanNode.Filter _, PlanNode.Project _, PlanNode.DuplicateCheck _ ->
+      case PlanNode.Filter _,
+          PlanNode.Project _,
+          PlanNode.DuplicateCheck _,
+          PlanNode.ReadToEnd _,
+          PlanNode.RowIdFilter _ ->
           streamsFiles(plan.getInputs().getFirst());
       case PlanNode.RowLookup _, PlanNode.ExceptionMerge _ ->
           streamsFiles(plan.getInputs().getLast());
@@ -79,7 +83,16 @@ final class Rescans {
    * other columns, so some stage must evaluate {@code rows} itself.
    */
   static Fragment selectColumns(Fragment rows, List<ColumnReference> columns) {
-    return rows.withRoot(selectColumns(rows.root(), rows.getIndexes(columns)), columns);
+    PlanNode root = selectColumns(rows.root(), rows.getIndexes(columns));
+    double omittedShare =
+        1 - (1.0 + countScannedColumns(root)) / (1 + countScannedColumns(rows.root()));
+    return rows.withRoot(root, columns)
+        .addTraits(
+            StageTraits.createForInput(List.of(), -omittedShare * rows.traits().inputBytes()));
+  }
+
+  static int countScannedColumns(PlanNode plan) {
+    return listScans(plan).stream().mapToInt(scan -> scan.columns().size()).sum();
   }
 
   private static PlanNode selectColumns(PlanNode plan, List<Integer> columns) {
@@ -102,6 +115,18 @@ final class Rescans {
     return switch (plan) {
       case PlanNode.Scan node -> pruneScan(node, required);
       case PlanNode.DuplicateCheck node -> pruneNode(node.input(), required);
+      case PlanNode.ReadToEnd node -> pruneNode(node.input(), required);
+      case PlanNode.RowIdFilter node -> {
+        Pruned input = pruneNode(node.input(), Lists.append(required, getWidth(node) - 1));
+        yield new Pruned(
+            new PlanNode.RowIdFilter(
+                input.node,
+                node.rowIds(),
+                node.keepsListedRows(),
+                node.firstScanStageId(),
+                input.node.outputTypes()),
+            input.columns);
+      }
       case PlanNode.Filter node -> {
         Pruned input =
             pruneNode(node.input(), Lists.concat(required, listColumns(List.of(node.predicate()))));
@@ -177,7 +202,7 @@ final class Rescans {
                 rows.node,
                 merge.firstScanStageId(),
                 types)
-            : new PlanNode.RowLookup(input.node, rowIdIndex, (PlanNode.Scan) rows.node, types),
+            : new PlanNode.RowLookup(input.node, rowIdIndex, rows.node, types),
         columns);
   }
 

@@ -1,25 +1,25 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.LogicalNode.Window;
-import io.lineal.planner.logical.LogicalNode.Aggregate;
-import java.util.function.UnaryOperator;
-import io.lineal.planner.logical.WindowFunction;
-import io.lineal.core.type.DataType;
-import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.Ordering;
-import io.lineal.core.table.RowIds;
-import io.lineal.core.plan.SourcePosition;
-import io.lineal.planner.logical.Assignment;
-import io.lineal.planner.statistics.Estimate;
-import io.lineal.core.plan.Expression.ColumnReference;
-import java.util.List;
-import io.lineal.planner.logical.Expressions;
-import java.util.Map;
-import io.lineal.planner.logical.Aggregation;
-import io.lineal.core.plan.PlanNode;
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.WindowCall.BoundKind;
+import io.lineal.core.table.RowIds;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.WindowFunction;
+import io.lineal.planner.statistics.Estimate;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Clusters the rows of a scan or lookup by table partition, and shuffles only those that would give
@@ -53,6 +53,7 @@ record RoutePlanner(
   private static final double MIN_GROUP_SIZE = 1.0 / 32;
   private static final double MIN_OUTPUT_SIZE = 0.25;
 
+  private static final double ASSUMED_MOVED_SHARE = 0.1;
   private static final double MAX_COUNTED_WIDTH_SHARE = 0.25;
 
   /** Returns whether the further scans are possible, and cheap beside a shuffle of all rows. */
@@ -61,7 +62,9 @@ record RoutePlanner(
       return false;
     }
     double fileBytes =
-        Rescans.listScans(rows.root()).stream().mapToDouble(scan -> scan.splits().byteCount()).sum();
+        Rescans.listScans(rows.root()).stream()
+            .mapToDouble(scan -> scan.splits().byteCount())
+            .sum();
     int countedColumnCount = countScannedColumns(keys);
     List<ColumnReference> otherColumns =
         Lists.filter(
@@ -73,9 +76,7 @@ record RoutePlanner(
   }
 
   private int countScannedColumns(List<ColumnReference> columns) {
-    return Rescans.listScans(Rescans.selectColumns(rows, columns).root()).stream()
-        .mapToInt(scan -> scan.columns().size())
-        .sum();
+    return Rescans.countScannedColumns(Rescans.selectColumns(rows, columns).root());
   }
 
   /**
@@ -91,11 +92,14 @@ record RoutePlanner(
         rows.withRoot(
                 addRoute(rows.root(), boundHash, routes, true), Lists.append(rows.columns(), rowId))
             .addStep("move rows to their partitions");
+    // Any share of the rows may move.
+    rows.taskCount().raiseEstimate(context.sizing().countForInput(size.getByteCount()));
+    Estimate movedSize = new Estimate(size.rowCount() * ASSUMED_MOVED_SHARE, size.columns());
     Fragment received =
         arrangeMovedRows.apply(
             context
                 .graph()
-                .shuffleByRowId(moved, rowId, rows.taskCount(), size)
+                .shuffleByRowId(moved, rowId, rows.taskCount(), movedSize)
                 .selectColumns(rows.columns()));
     PlanNode kept =
         addRoute(Rescans.selectColumns(rows, rows.columns()).root(), boundHash, routes, false);
@@ -122,17 +126,19 @@ record RoutePlanner(
               columns.subList(project.input().outputTypes().size(), columns.size())),
           types);
     }
-    // A speculation is verified by a sum over all tasks.
+    // A check must see all tasks: a speculation is verified by a sum over them.
     return new PlanNode.Route(plan, hash, routes, emitsMovedRows, hasCheck(plan), types);
   }
 
   private static boolean hasCheck(PlanNode plan) {
     return plan instanceof PlanNode.DuplicateCheck
+        || plan instanceof PlanNode.ReadToEnd
         || plan.getInputs().stream().anyMatch(RoutePlanner::hasCheck);
   }
 
   private static List<ColumnReference> listColumns(List<DataType> types) {
-    return Lists.map(Lists.findIndexes(types, _ -> true), i -> new ColumnReference(i, types.get(i)));
+    return Lists.map(
+        Lists.findIndexes(types, _ -> true), i -> new ColumnReference(i, types.get(i)));
   }
 
   /** Returns each task's input of {@link PlanNode.Route}. */
@@ -160,7 +166,8 @@ record RoutePlanner(
 
     WindowFunction partitionTotal = createTotal("sum", count, BoundKind.UNBOUNDED_FOLLOWING);
     Expression stays = createStayTest(count, taskTotal.column(), partitionTotal.column());
-    Assignment movedCount = assignValue(createCall("if", stays, Expressions.createBigint(0), count));
+    Assignment movedCount =
+        assignValue(createCall("if", stays, Expressions.createBigint(0), count));
     Assignment stayingTask = assignValue(Expressions.createIf(stays, task));
     WindowFunction movedTotal =
         createTotal("sum", movedCount.column(), BoundKind.UNBOUNDED_FOLLOWING);
