@@ -1,6 +1,7 @@
 package io.lineal.planner.logical;
 
 import io.lineal.core.plan.Expression.ColumnReference;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -12,6 +13,21 @@ public record Ordering(ColumnReference column, boolean descending, boolean nulls
 
   public static List<ColumnReference> getColumns(List<Ordering> orderings) {
     return orderings.stream().map(Ordering::column).toList();
+  }
+
+  /**
+   * Returns the columns that break the ties in {@code ordered}, in the order of their comparison.
+   * Row keys come last, so that a seeded draw does not change which tied rows are selected.
+   */
+  public static List<ColumnReference> listTieColumns(
+      List<ColumnReference> columns, List<ColumnReference> ordered, ColumnRegistry registry) {
+    List<ColumnReference> remaining = Lists.filter(columns, column -> !ordered.contains(column));
+    remaining.sort(
+        Comparator.comparing(
+                (ColumnReference column) ->
+                    registry.getName(column).equals(ColumnRegistry.ROW_KEY_NAME))
+            .thenComparing(column -> column.type().getLayout()));
+    return remaining;
   }
 
   public Ordering mapColumn(UnaryOperator<ColumnReference> mapping) {

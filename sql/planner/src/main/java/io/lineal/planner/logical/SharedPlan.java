@@ -66,6 +66,14 @@ public final class SharedPlan {
     return plan;
   }
 
+  /** Returns another relation with the properties of this one. */
+  public SharedPlan withPlan(LogicalNode newPlan) {
+    SharedPlan copy = new SharedPlan(name, newPlan, mask);
+    copy.write = write;
+    copy.holdsRemovedRows = holdsRemovedRows;
+    return copy;
+  }
+
   public void setPlan(LogicalNode plan) {
     this.plan = plan;
   }

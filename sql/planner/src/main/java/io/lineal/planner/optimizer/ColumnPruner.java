@@ -26,13 +26,13 @@ import java.util.Map;
 import java.util.Set;
 
 /** Removes the columns, and the operators that compute only columns, that no output needs. */
-final class ColumnPruner {
+public final class ColumnPruner {
   private final Map<SharedPlan, Set<ColumnReference>> sharedColumns = new HashMap<>();
 
   private final AggregateRule aggregateRule;
 
   /** A rewrite that depends on which of an aggregation's columns are read. */
-  interface AggregateRule {
+  public interface AggregateRule {
     LogicalNode rewriteAggregate(Aggregate aggregate, Set<ColumnReference> required);
   }
 
@@ -40,11 +40,12 @@ final class ColumnPruner {
     this.aggregateRule = aggregateRule;
   }
 
-  static List<QueryOutput> pruneOutputs(List<QueryOutput> outputs) {
+  public static List<QueryOutput> pruneOutputs(List<QueryOutput> outputs) {
     return pruneOutputs(outputs, (aggregate, _) -> aggregate);
   }
 
-  static List<QueryOutput> pruneOutputs(List<QueryOutput> outputs, AggregateRule aggregateRule) {
+  public static List<QueryOutput> pruneOutputs(
+      List<QueryOutput> outputs, AggregateRule aggregateRule) {
     ColumnPruner pruner = new ColumnPruner(aggregateRule);
     List<QueryOutput> result =
         Lists.map(
@@ -93,6 +94,7 @@ final class ColumnPruner {
     return switch (node) {
       case Project project -> project.getDefinedColumns().isEmpty();
       case Window window -> window.functions().isEmpty();
+      case RowLookup lookup -> !lookup.restoresRows() && lookup.read().columns().isEmpty();
       case Join join when join.kind() == JoinKind.SINGLE ->
           Collections.disjoint(join.right().getColumns(), required);
       case Join join -> join.mark() != null && !required.contains(join.mark());

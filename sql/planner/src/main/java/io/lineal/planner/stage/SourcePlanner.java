@@ -202,9 +202,11 @@ final class SourcePlanner {
               .returnRows(narrow, size, ids.ids(), ids.alignedSize());
       input = reads.values();
       ids = ids.withReturnedIds(reads.ids());
-    } else if (narrow.taskCount().equals(reader.getTaskCount())) {
-      // Each other shuffle has a task count of its own, so these rows are still in their scan's
-      // task.
+    } else if (narrow.taskCount().equals(reader.getTaskCount())
+        && Plans.listAllNodes(List.of(lookup.input())).stream()
+            .noneMatch(LogicalNode.Union.class::isInstance)) {
+      // Each other shuffle has a task count of its own, unless a union merges it with a scan's. So
+      // these rows are still in their scan's task.
       input = narrow;
     } else {
       input = context.graph().shuffleByRowId(narrow, lookup.rowId(), reader.getTaskCount(), size);

@@ -45,7 +45,7 @@ final class StageCollector {
   private static final int SORT_COST_PER_VALUE = 16;
 
   /** A slot could read this many bytes while a stage starts and ends. */
-  private static final int STAGE_COST_PER_SLOT = 8 << 20;
+  static final int STAGE_COST_PER_SLOT = 8 << 20;
 
   private record Draft(
       Fragment fragment,

@@ -100,6 +100,11 @@ public final class StagePlanner {
             firstBoundedGroup);
   }
 
+  /** Returns what each further stage adds to the cost of a plan. */
+  public static double estimateStageCost(PlanningContext context) {
+    return (double) StageCollector.STAGE_COST_PER_SLOT * Math.max(context.slotCount(), 1);
+  }
+
   public PlannedStages planStages(List<QueryOutput> outputs) {
     List<LogicalNode> roots = Lists.map(outputs, QueryOutput::plan);
     Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan))

@@ -4,14 +4,12 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.WindowCall;
-import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.statistics.Estimate;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -19,18 +17,12 @@ import java.util.List;
  * columns is valid; it makes the result independent of the order in which rows arrive.
  */
 record WindowPlanner(StageContext context) {
-  /** Row keys come last, so that a seeded draw does not change which tied rows are selected. */
   List<Ordering> breakTies(
       List<Ordering> orderings,
       List<ColumnReference> partitionKeys,
       List<ColumnReference> columns) {
     List<ColumnReference> ordered = Lists.concat(partitionKeys, Ordering.getColumns(orderings));
-    List<ColumnReference> remaining = Lists.filter(columns, column -> !ordered.contains(column));
-    remaining.sort(
-        Comparator.comparing(
-                (ColumnReference column) ->
-                    context.registry().getName(column).equals(ColumnRegistry.ROW_KEY_NAME))
-            .thenComparing(column -> column.type().getLayout()));
+    List<ColumnReference> remaining = Ordering.listTieColumns(columns, ordered, context.registry());
     return Lists.concat(orderings, Lists.map(remaining, Ordering::createAscending));
   }
 

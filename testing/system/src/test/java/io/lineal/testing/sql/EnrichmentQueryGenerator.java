@@ -4,7 +4,7 @@ import java.util.Random;
 
 /**
  * Generates queries that, like the attribution job, emit most rows of a table with a few added
- * columns. A draw is {@code floor(rand())} plus a column, so the planner must treat it as random
+ * columns. A draw is {@code rand() > 2} plus a column, so the planner must treat it as random
  * although every engine gives the same rows.
  */
 final class EnrichmentQueryGenerator {
@@ -90,7 +90,7 @@ final class EnrichmentQueryGenerator {
                 "h.visitor IS NOT NULL",
                 "h.visitor > 'v2'",
                 "h.visitor IS NULL");
-    String draw = "CAST(floor(rand()) AS INT) + u.channel % 3";
+    String draw = "CAST(rand() > 2 AS INT) + u.channel % 3";
     String fallback = chooseText("0", "0", "0", "u.id % 3");
     return "SELECT u.*, %s AS salt, stage_attempt_id() AS tag FROM u %s"
         .formatted(

@@ -203,8 +203,8 @@ class ExceptionRowsTest {
       delimiter = '|',
       textBlock =
           """
-          true  | SELECT DISTINCT * FROM clicks
-          true  | SELECT DISTINCT id, upper(url), -0D * k FROM clicks WHERE k > 10
+          false | SELECT DISTINCT * FROM clicks
+          false | SELECT DISTINCT id, upper(url), -0D * k FROM clicks WHERE k > 10
           true  | SELECT * FROM clicks LEFT JOIN orders USING (k)
           true  | SELECT * FROM skewed LEFT ANTI JOIN orders USING (k)
           true  | SELECT u.*, n FROM (SELECT DISTINCT * FROM skewed) u LEFT JOIN orders USING (k) ORDER BY id LIMIT 600

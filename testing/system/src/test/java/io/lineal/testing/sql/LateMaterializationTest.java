@@ -59,10 +59,10 @@ class LateMaterializationTest {
           keyed_hash | SELECT url, referrer, k, count(*), sum(position) FROM events GROUP BY ALL
           Expand     | SELECT url, k, count(*) FROM events GROUP BY GROUPING SETS ((url, k), (url, k, cost))
           keyed_hash | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT u.*, c FROM u LEFT JOIN (SELECT k, count(*) c FROM u GROUP BY k) USING (k)
-          RowLookup  | SELECT * FROM (SELECT DISTINCT k, url, referrer, zero FROM events WHERE position > 9) JOIN visits USING (k) WHERE length(url) < n
+          Join       | SELECT * FROM (SELECT DISTINCT k, url, referrer, zero FROM events WHERE position > 9) JOIN visits USING (k) WHERE length(url) < n
           keyed_hash | SELECT url, referrer, length(referrer), c FROM (SELECT url, referrer, k % 7, count(*) c FROM events GROUP BY ALL)
           keyed_hash | SELECT DISTINCT url, n, r FROM (SELECT DISTINCT k, url, referrer, referrer AS r, length(url) FROM events) JOIN visits USING (k)
-          RowLookup  | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT url, cost FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE a.k = b.k + 1 AND a.url < b.url)
+          Join       | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT url, cost FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE a.k = b.k + 1 AND a.url < b.url)
           RowLookup  | SELECT * FROM events JOIN visits USING (k)
           RowLookup  | SELECT n, url, url AS copy, upper(referrer) FROM visits JOIN events USING (k)
           RowLookup  | SELECT * FROM events LEFT JOIN visits USING (k) WHERE position BETWEEN 4200 AND 9005
@@ -70,8 +70,8 @@ class LateMaterializationTest {
           RowLookup  | SELECT a.position, b.position, a.url, b.url FROM events a JOIN events b ON a.position = b.position + 1
           RowLookup  | SELECT url, rank() OVER (PARTITION BY k ORDER BY position) FROM events
           RowLookup  | SELECT url, n FROM events JOIN visits USING (k) ORDER BY n LIMIT 50
-          Join       | SELECT url FROM visits LEFT JOIN events USING (k)
-          Join       | SELECT url, n FROM visits FULL JOIN events USING (k)
+          RowLookup  | SELECT url FROM visits LEFT JOIN events USING (k)
+          RowLookup  | SELECT url, n FROM visits FULL JOIN events USING (k)
           TopN       | SELECT * FROM events QUALIFY row_number() OVER (PARTITION BY k ORDER BY cost) = 1
           """)
   void givesTheSameRows(String expectedOperator, String sql) {
@@ -99,12 +99,14 @@ class LateMaterializationTest {
   }
 
   @Test
-  void looksUpWideKeysAfterDeduplication() {
+  void looksUpAWideColumnBeforeItsFirstUse() {
     String sql =
-        "SELECT *, count(*) OVER (PARTITION BY %s) FROM (SELECT DISTINCT position, k, url, referrer FROM events)";
+        """
+        SELECT *, count(*) OVER (PARTITION BY %s)
+        FROM (SELECT *, count(*) OVER (PARTITION BY n) FROM events JOIN visits USING (k))""";
     Catalog large = new ScaledCatalog(catalog, _ -> 50_000L);
-    assertThat(explainQuery(sql.formatted("length(url)"), large).split("RowLookup")).hasSize(3);
-    assertThat(explainQuery(sql.formatted("k + 1"), large).split("RowLookup")).hasSize(2);
+    assertThat(explainQuery(sql.formatted("instr(url, n)"), large).split("RowLookup")).hasSize(3);
+    assertThat(explainQuery(sql.formatted("length(url)"), large).split("RowLookup")).hasSize(2);
   }
 
   @ParameterizedTest

@@ -1,9 +1,9 @@
-package io.lineal.planner.exceptions;
+package io.lineal.planner.deferral;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
-import io.lineal.planner.exceptions.FlowAnalysis.JoinedInput;
+import io.lineal.planner.deferral.FlowAnalysis.JoinedInput;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.ExceptionCriteria.Match;
 import io.lineal.planner.logical.Expressions;
@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the one partitioning of a table's keys that serves all its matches. */
+/** Chooses the one partitioning of a source's keys that serves all its matches. */
 record MatchPartitioning(Estimator estimator, long broadcastThreshold) {
   /** A hash table of this size stays in the CPU cache without being partitioned. */
   private static final long CACHED_BYTE_COUNT = 1 << 20;
@@ -69,6 +69,6 @@ record MatchPartitioning(Estimator estimator, long broadcastThreshold) {
   }
 
   private double getByteCount(JoinedInput input) {
-    return estimator.estimateSize(input.other()).getByteCount();
+    return estimator.estimateSize(input.getOther()).getByteCount();
   }
 }

@@ -1,4 +1,4 @@
-package io.lineal.planner.exceptions;
+package io.lineal.planner.deferral;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
@@ -19,15 +19,17 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates expressions symbolically for a row that is no exception. For a click without a hot
- * visitor, {@code CASE WHEN h.id IS NULL THEN 0 ELSE rand() END} is 0, because {@code h.id} is
- * NULL.
+ * Evaluates expressions symbolically for an inactive row. For a click without a hot visitor, {@code
+ * CASE WHEN h.id IS NULL THEN 0 ELSE rand() END} is 0, because {@code h.id} is NULL.
  */
 final class DefaultValues {
   private final ExpressionFactory factory;
   private final Map<ColumnReference, Expression> nullRow;
   private final Set<Expression> conditions = new LinkedHashSet<>();
   private final Set<ColumnReference> untrueColumns = new HashSet<>();
+
+  /** The columns that an inactive row gets only from a join that its lookup repeats. */
+  private final Set<ColumnReference> repeatedColumns = new HashSet<>();
 
   DefaultValues(ExpressionFactory factory, List<ColumnReference> tableColumns) {
     this.factory = factory;
@@ -46,14 +48,26 @@ final class DefaultValues {
     untrueColumns.add(column);
   }
 
+  /** Records the columns of a repeated join, which pads the default row with NULLs. */
+  void addRepeatedColumns(List<ColumnReference> columns, @Nullable ColumnReference mark) {
+    columns.forEach(column -> nullRow.put(column, Expressions.createNull(column.type())));
+    repeatedColumns.addAll(columns);
+    if (mark != null) {
+      repeatedColumns.add(mark);
+    }
+  }
+
   /**
    * Returns the value of {@code expression}, or null if one evaluation on the default row cannot
-   * replace those on the real rows, because it calls a volatile function or could fail.
+   * replace those on the real rows, because it could fail or has a call with an effect. The value
+   * can contain a draw, which inactive rows then must not show.
    */
   @Nullable Expression findValue(
       Expression expression, Map<ColumnReference, Expression> inputValues) {
-    Expression value = removeVolatileBranches(substituteValues(expression, inputValues));
-    return hasRowCall(value)
+    Expression value =
+        RandomDraws.foldConstantDraws(
+            removeVolatileBranches(substituteValues(expression, inputValues)), factory);
+    return !RandomDraws.hasOnlyDraws(replaceAttemptIds(value))
             || Expressions.isLarge(value)
             || canFailOnDefaultRow(convertIfToCase(expression), inputValues)
         ? null
@@ -75,7 +89,17 @@ final class DefaultValues {
     return listReachedArguments(call, evaluate).stream()
             .anyMatch(argument -> canFailOnDefaultRow(argument, inputValues))
         || ((hasLambda || !Fallibility.isTotal(call))
-            && !(evaluate.apply(call) instanceof Literal));
+            && !RandomDraws.isTotal(evaluate.apply(call), factory));
+  }
+
+  /**
+   * Returns whether the default row's evaluation of {@code expression} could miss an error of an
+   * inactive row, in which it has {@code value}.
+   */
+  boolean canFailOnInactiveRow(Expression expression, Expression value) {
+    return Fallibility.canFail(expression)
+        && Fallibility.canFail(value)
+        && !Expressions.getColumns(value).isEmpty();
   }
 
   /** Omits lambdas, and the branches of a CASE that the default row is known not to take. */
@@ -112,7 +136,22 @@ final class DefaultValues {
 
   /** Returns whether {@code value} follows from table columns and columns of other inputs. */
   boolean isKnown(Expression value) {
+    return isRepeatable(value) && !Expressions.usesAny(value, repeatedColumns);
+  }
+
+  /** Returns whether a lookup can evaluate {@code value}. */
+  boolean isRepeatable(Expression value) {
     return !Expressions.isVolatile(value) && !Expressions.usesAny(value, untrueColumns);
+  }
+
+  /** Returns whether a lookup can evaluate {@code value}, or copy it from the default row. */
+  boolean isRestorable(Expression value) {
+    return isRepeatable(value) || (Expressions.getColumns(value).isEmpty() && !hasRowCall(value));
+  }
+
+  boolean isNeverTrue(Expression value) {
+    return untrueColumns.contains(value)
+        || (value instanceof Literal && !value.equals(Expressions.TRUE));
   }
 
   /** Returns whether {@code value} may be evaluated on any row of the table. */
@@ -129,9 +168,7 @@ final class DefaultValues {
     return factory.simplifyExpression(Expressions.substituteColumns(expression, values));
   }
 
-  /**
-   * Makes the rows exceptions that reach a volatile branch, as in {@code if(is_hot, rand(), 0)}.
-   */
+  /** Makes the rows active that reach a volatile branch, as in {@code if(is_hot, rand(), 0)}. */
   private Expression removeVolatileBranches(Expression value) {
     if (!hasRowCall(value) || Lambdas.isLambda(value)) {
       return value;
@@ -167,7 +204,7 @@ final class DefaultValues {
   }
 
   /** The attempt id is the only volatile value that all rows of a stage share. */
-  private static boolean hasRowCall(Expression value) {
+  static boolean hasRowCall(Expression value) {
     return Expressions.isVolatile(replaceAttemptIds(value));
   }
 

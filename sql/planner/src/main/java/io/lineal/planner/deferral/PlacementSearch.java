@@ -1,0 +1,279 @@
+package io.lineal.planner.deferral;
+
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.settings.PlannerSettings;
+import io.lineal.core.settings.PlannerSettings.LateMaterialization;
+import io.lineal.core.task.Cancellation;
+import io.lineal.planner.deferral.Placement.Choice;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.RowSource;
+import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.optimizer.ColumnPruner;
+import io.lineal.planner.statistics.Estimator;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which columns are deferred, and where their lookups go. For each large source it starts
+ * from a sparse and from a dense default placement, and keeps each single change that lowers the
+ * cost of the resulting stages. See journal/deferred-columns.md.
+ */
+public final class PlacementSearch {
+  private static final System.Logger LOG = System.getLogger(PlacementSearch.class.getName());
+
+  /** Bounds the planning time of the statements that share plans. */
+  private static final int MAX_ESTIMATE_COUNT = 24;
+
+  private static final int MAX_SOURCE_COUNT = 8;
+
+  /** A shuffled byte costs about this much, so a smaller source cannot repay a further stage. */
+  private static final double MAX_SAVING_PER_BYTE = 16;
+
+  /** A selection lists the dropped rows, and has no partial step. */
+  private static final double MIN_SELECTED_SHARE = 0.2;
+
+  /** Moving a lookup gains less than this, unless it defers another wide column. */
+  private static final double MAX_IMPROVEMENT = 1.3;
+
+  /**
+   * Rows too narrow for a dense placement are shuffled far more cheaply than their size suggests.
+   * On such rows a sparse one had 0.63 of the estimated cost, and took 1.16 times the CPU time.
+   */
+  private static final double NARROW_ROW_MARGIN = 2;
+
+  /** From this many bytes per row, the estimated cost needs no margin. */
+  private static final double WIDE_ROW_BYTE_COUNT = 160;
+
+  private record Candidate(List<QueryOutput> outputs, double cost) {}
+
+  private final ColumnRegistry registry;
+  private final ExpressionFactory factory;
+  private final LateMaterialization mode;
+  private final long broadcastThreshold;
+  private final double stageCost;
+  private final ToDoubleFunction<List<QueryOutput>> costModel;
+  private int estimateCount;
+
+  /**
+   * @param stageCost the fixed cost of a stage, in the bytes that {@code costModel} counts
+   * @param costModel may change the shared plans of its argument
+   */
+  public PlacementSearch(
+      ColumnRegistry registry,
+      ExpressionFactory factory,
+      Settings settings,
+      double stageCost,
+      ToDoubleFunction<List<QueryOutput>> costModel) {
+    this.registry = registry;
+    this.factory = factory;
+    mode = settings.getValue(PlannerSettings.LATE_MATERIALIZATION);
+    broadcastThreshold = settings.getValue(PlannerSettings.BROADCAST_THRESHOLD);
+    this.stageCost = stageCost;
+    this.costModel = costModel;
+  }
+
+  /** Returns outputs with shared plans of their own. The columns of {@code outputs} are pruned. */
+  public List<QueryOutput> rewriteOutputs(List<QueryOutput> outputs) {
+    List<QueryOutput> result = new ArrayList<>(OutputPlans.copySharedPlans(outputs));
+    if (mode != LateMaterialization.NEVER) {
+      for (List<Integer> indexes : OutputPlans.findComponents(result)) {
+        List<QueryOutput> rewritten = rewriteComponent(Lists.select(result, indexes));
+        for (int i = 0; i < indexes.size(); i++) {
+          result.set(indexes.get(i), rewritten.get(i));
+        }
+      }
+    }
+    return result;
+  }
+
+  private List<QueryOutput> rewriteComponent(List<QueryOutput> outputs) {
+    Estimator estimator = new Estimator();
+    ToDoubleFunction<RowSource> byteCount =
+        source -> estimator.estimateSize(source.getPlan()).getByteCount();
+    List<RowSource> sources =
+        listSources(outputs, estimator).stream()
+            .filter(
+                source ->
+                    isForced() || byteCount.applyAsDouble(source) * MAX_SAVING_PER_BYTE > stageCost)
+            .sorted(Comparator.comparingDouble(byteCount).reversed())
+            .limit(MAX_SOURCE_COUNT)
+            .toList();
+    estimateCount = 0;
+    Candidate best = new Candidate(outputs, Double.NaN);
+    for (RowSource source : sources) {
+      try {
+        DeferralContext context = prepareSource(best.outputs(), source);
+        if (context == null) {
+          continue;
+        }
+        if (!isForced()) {
+          best = searchPlacements(context, best);
+        } else if (best.outputs().equals(outputs)
+            || context.source().getColumns().stream().anyMatch(context::isWide)) {
+          best = forcePlacement(context, best);
+        }
+      } catch (RuntimeException | StackOverflowError e) {
+        if (isForced()) {
+          throw e;
+        }
+        logSkippedPlan(e);
+      }
+    }
+    return best.outputs();
+  }
+
+  private boolean isForced() {
+    return mode != LateMaterialization.AUTO;
+  }
+
+  /**
+   * Returns the largest subplans that are sources, except for whole statements without a shuffle.
+   */
+  private List<RowSource> listSources(List<QueryOutput> outputs, Estimator estimator) {
+    List<LogicalNode> roots = Lists.map(outputs, QueryOutput::plan);
+    List<LogicalNode> pending =
+        Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan));
+    List<RowSource> sources = new ArrayList<>();
+    for (int i = 0; i < pending.size(); i++) {
+      RowSource source = RowSource.matchPlan(pending.get(i), registry, factory);
+      if (source == null || !acceptsSelections(source, estimator)) {
+        pending.addAll(pending.get(i).getInputs());
+      } else if (!source.getColumns().isEmpty() && (i >= roots.size() || source.hasSelection())) {
+        sources.add(source);
+      }
+    }
+    return sources;
+  }
+
+  private boolean acceptsSelections(RowSource source, Estimator estimator) {
+    return Plans.listNodes(source.getPlan()).stream()
+        .filter(node -> source.findSelection(node) != null)
+        .allMatch(
+            node ->
+                isForced()
+                    ? mode != LateMaterialization.OUTPUT
+                    : estimator.estimateSize(node).rowCount()
+                        >= MIN_SELECTED_SHARE
+                            * estimator.estimateSize(node.getInputs().getFirst()).rowCount());
+  }
+
+  /** Finds {@code source} in a copy of {@code outputs}, and moves expressions into it. */
+  private @Nullable DeferralContext prepareSource(List<QueryOutput> outputs, RowSource source) {
+    DeferralContext copy = findSource(OutputPlans.copySharedPlans(outputs), source);
+    return copy == null
+        ? null
+        : findSource(
+            ColumnPruner.pruneOutputs(new ExpressionPushdown(copy).rewriteOutputs()), source);
+  }
+
+  /** A rewrite replaces all operators, but no two scans have the same columns. */
+  private @Nullable DeferralContext findSource(List<QueryOutput> outputs, RowSource original) {
+    Estimator estimator = new Estimator();
+    List<Scan> scans = RowSource.listScans(original.getPlan());
+    List<RowSource> matches =
+        Lists.filter(
+            listSources(outputs, estimator),
+            source -> RowSource.listScans(source.getPlan()).equals(scans));
+    return matches.size() == 1
+        ? new DeferralContext(
+            outputs, matches.getFirst(), registry, factory, estimator, broadcastThreshold)
+        : null;
+  }
+
+  private Candidate forcePlacement(DeferralContext context, Candidate original) {
+    Placement placement = new Placement(mode == LateMaterialization.EXCEPTIONS, List.of());
+    Propagation propagation = Propagation.propagate(context, placement);
+    if (propagation == null) {
+      placement = new Placement(false, List.of());
+      propagation = Propagation.propagate(context, placement);
+    }
+    if (propagation != null && mode == LateMaterialization.ALWAYS) {
+      LookupPositions positions = new LookupPositions(propagation);
+      List<Choice> choices =
+          Lists.concat(positions.listKeyLookups(), positions.listWideColumnLookups());
+      propagation = Propagation.propagate(context, new Placement(false, choices));
+    }
+    List<QueryOutput> outputs =
+        propagation == null ? null : new DeferredPlanBuilder(propagation).buildOutputs();
+    return outputs == null ? original : new Candidate(outputs, Double.NaN);
+  }
+
+  private Candidate searchPlacements(DeferralContext context, Candidate original) {
+    Candidate sparse = improvePlacement(context, new Placement(true, List.of()), Double.MAX_VALUE);
+    Candidate dense = improvePlacement(context, new Placement(false, List.of()), sparse.cost());
+    if (Double.isInfinite(Math.min(sparse.cost(), dense.cost()))) {
+      return original;
+    }
+    Candidate early =
+        Double.isNaN(original.cost()) ? estimateCandidate(original.outputs()) : original;
+    if (dense.cost() < early.cost()) {
+      return sparse.cost() < dense.cost() ? sparse : dense;
+    }
+    double rowWidth = context.estimateWidth(context.source().getColumns());
+    double margin = Math.clamp(WIDE_ROW_BYTE_COUNT / rowWidth, 1, NARROW_ROW_MARGIN);
+    return sparse.cost() * margin < early.cost() ? sparse : early;
+  }
+
+  /** Returns the cheapest candidate near {@code start}. Its cost is infinite if none exists. */
+  private Candidate improvePlacement(DeferralContext context, Placement start, double rivalCost) {
+    Propagation propagation = Propagation.propagate(context, start);
+    Candidate best = buildCandidate(propagation);
+    if (propagation == null) {
+      return best;
+    }
+    LookupPositions positions = new LookupPositions(propagation);
+    List<Choice> wideLookups = positions.listWideColumnLookups();
+    List<Choice> choices = Lists.concat(wideLookups, positions.listAlternatives());
+    Placement placement = start;
+    for (int i = 0; i < choices.size() && estimateCount < MAX_ESTIMATE_COUNT; i++) {
+      if (i >= wideLookups.size() && best.cost() / MAX_IMPROVEMENT > rivalCost) {
+        break;
+      }
+      Placement changed = placement.addChoice(choices.get(i));
+      Candidate candidate = buildCandidate(Propagation.propagate(context, changed));
+      if (candidate.cost() < best.cost()) {
+        best = candidate;
+        placement = changed;
+      }
+    }
+    return best;
+  }
+
+  private Candidate buildCandidate(@Nullable Propagation propagation) {
+    List<QueryOutput> outputs =
+        propagation == null ? null : new DeferredPlanBuilder(propagation).buildOutputs();
+    return outputs == null
+        ? new Candidate(List.of(), Double.POSITIVE_INFINITY)
+        : estimateCandidate(outputs);
+  }
+
+  private Candidate estimateCandidate(List<QueryOutput> outputs) {
+    estimateCount++;
+    try {
+      return new Candidate(outputs, costModel.applyAsDouble(OutputPlans.copySharedPlans(outputs)));
+    } catch (LinealException e) {
+      logSkippedPlan(e);
+      return new Candidate(outputs, Double.POSITIVE_INFINITY);
+    }
+  }
+
+  /** A plan with lookups has more stages and operators, so it alone can exceed a limit. */
+  public static void logSkippedPlan(Throwable failure) {
+    Cancellation.checkCancelled();
+    LOG.log(
+        failure instanceof LinealException ? Level.DEBUG : Level.WARNING,
+        "Skipping a plan with deferred columns",
+        failure);
+  }
+}

@@ -1,0 +1,177 @@
+package io.lineal.planner.deferral;
+
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.SourcePosition;
+import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Aggregate;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.RowLookup;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.SourceRead;
+import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.LogicalNode.Window;
+import io.lineal.planner.logical.Ordering;
+import io.lineal.planner.logical.PlanCopy;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.statistics.Estimate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the order of ties in a window whose input defers columns. The other columns break those
+ * ties, so the rows that tie in the narrow ones, and only those, look up the rest.
+ *
+ * <pre>
+ * SELECT *, lag(ts) OVER (PARTITION BY visitor ORDER BY ts) FROM clicks
+ *
+ * Window by visitor order ts, tied url
+ *   Join LEFT on visitor, row id
+ *     keys
+ *     RowLookup url
+ *       keys whose (visitor, ts) occurs more than once
+ * </pre>
+ */
+final class TieOrder {
+  /** With this many possible values per row, independent columns leave 1% of the rows tied. */
+  private static final double MIN_VALUES_PER_ROW = 100;
+
+  private final DeferralContext context;
+  private final LogicalNode node;
+  private final Trace trace;
+  private final List<ColumnReference> partitionKeys;
+  private final List<Ordering> orderings;
+
+  private TieOrder(
+      DeferralContext context,
+      LogicalNode node,
+      Trace trace,
+      List<ColumnReference> partitionKeys,
+      List<Ordering> orderings) {
+    this.context = context;
+    this.node = node;
+    this.trace = trace;
+    this.partitionKeys = partitionKeys;
+    this.orderings = orderings;
+  }
+
+  /** Returns null unless {@code node}, whose input has {@code trace}, breaks ties. */
+  static @Nullable TieOrder matchOperator(DeferralContext context, LogicalNode node, Trace trace) {
+    return switch (node) {
+      case Window window when window.breaksTies() ->
+          new TieOrder(context, node, trace, window.partitionKeys(), window.orderings());
+      case TopN top -> new TieOrder(context, node, trace, top.partitionKeys(), top.orderings());
+      default -> null;
+    };
+  }
+
+  /** Returns the operator above {@code input}, with the order of its ties spelled out. */
+  LogicalNode addOperator(IdentifiedPlan input) {
+    LogicalNode original = node.getInputs().getFirst();
+    List<ColumnReference> keys =
+        Lists.removeDuplicates(Lists.concat(partitionKeys, Ordering.getColumns(orderings)));
+    List<ColumnReference> tieColumns =
+        Ordering.listTieColumns(original.getColumns(), keys, context.registry());
+    List<ColumnReference> compared = new ArrayList<>(keys);
+    // A narrow prefix that identifies the source's row spares the lookup, so it is worth more
+    // bytes.
+    List<ColumnReference> narrowPrefix = tieColumns.stream().takeWhile(this::isNarrow).toList();
+    boolean canIdentifyRow = identifiesRow(Lists.concat(keys, narrowPrefix));
+    for (ColumnReference column : narrowPrefix) {
+      if (canIdentifyRow ? identifiesRow(compared) : hasFewTies(original, compared)) {
+        break;
+      }
+      compared.add(column);
+    }
+    List<ColumnReference> deferred =
+        Lists.filter(
+            tieColumns,
+            column -> !compared.contains(column) && trace.sourceColumns().containsKey(column));
+    if (canIdentifyRow || deferred.isEmpty()) {
+      return createOperator(
+          input.plan(), Lists.filter(tieColumns, column -> !deferred.contains(column)));
+    }
+    List<ColumnReference> values = Lists.map(deferred, context.registry()::createAlias);
+    Map<ColumnReference, ColumnReference> replacements = Lists.zipToMap(deferred, values);
+    return createOperator(
+        joinTiedValues(input, compared, trace.findSourceColumns(deferred), values),
+        Lists.map(tieColumns, column -> replacements.getOrDefault(column, column)));
+  }
+
+  private boolean isNarrow(ColumnReference column) {
+    return column.type().children().isEmpty()
+        && trace.findSourceColumns(List.of(column)).stream().noneMatch(context::isWide);
+  }
+
+  private boolean identifiesRow(List<ColumnReference> columns) {
+    return !trace.isPadded()
+        && UniqueKeys.isUnique(context.source().getPlan(), trace.findSourceColumns(columns));
+  }
+
+  private boolean hasFewTies(LogicalNode input, List<ColumnReference> columns) {
+    Estimate size = context.estimateSize(input);
+    double valueCount = 1;
+    for (ColumnReference column : columns) {
+      valueCount *= size.getColumn(column).domainSize();
+    }
+    return valueCount >= size.rowCount() * MIN_VALUES_PER_ROW;
+  }
+
+  /**
+   * Appends {@code values}, which are NULL in the rows that no other equals in {@code compared}.
+   */
+  private LogicalNode joinTiedValues(
+      IdentifiedPlan input,
+      List<ColumnReference> compared,
+      List<ColumnReference> sourceColumns,
+      List<ColumnReference> values) {
+    ColumnRegistry registry = context.registry();
+    SharedRead rows = ActiveRows.shareRows(input.plan());
+    PlanCopy counted = PlanCopy.create(rows, registry);
+    Aggregation count =
+        context
+            .factory()
+            .createAggregation(registry, "count", List.of(), null, SourcePosition.NONE);
+    LogicalNode ties =
+        new Filter(
+            new Aggregate(counted.plan(), counted.mapColumns(compared), List.of(count)),
+            List.of(Expressions.createPredicate(">", count.column(), Expressions.createBigint(1))));
+    PlanCopy candidates = PlanCopy.create(rows, registry);
+    List<ColumnReference> joinKeys =
+        Lists.removeDuplicates(Lists.append(partitionKeys, input.getRowId()));
+    List<ColumnReference> tiedKeys = candidates.mapColumns(joinKeys);
+    LogicalNode tiedIds =
+        Plans.createDistinct(
+            new Join(
+                JoinKind.SEMI,
+                candidates.plan(),
+                ties,
+                Expressions.matchNullSafely(
+                    candidates.mapColumns(compared), counted.mapColumns(compared))),
+            tiedKeys);
+    LogicalNode tiedValues =
+        new RowLookup(
+            tiedIds,
+            tiedKeys.getLast(),
+            new SourceRead(context.source(), sourceColumns, values),
+            Lists.concat(tiedKeys, values),
+            false);
+    return new Join(
+        JoinKind.LEFT, rows, tiedValues, Expressions.matchNullSafely(joinKeys, tiedKeys));
+  }
+
+  private LogicalNode createOperator(LogicalNode input, List<ColumnReference> tieColumns) {
+    List<Ordering> extended =
+        Lists.concat(orderings, Lists.map(tieColumns, Ordering::createAscending));
+    return node instanceof TopN top
+        ? new TopN(input, partitionKeys, extended, top.limit(), top.rowNumber())
+        : new Window(input, partitionKeys, extended, ((Window) node).functions());
+  }
+}
