@@ -109,6 +109,13 @@ spec:
       serviceAccountName: lineal
       securityContext: {runAsNonRoot: true, runAsUser: 10001, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       nodeSelector: {cloud.google.com/gke-spot: "true"}
+      # Every worker reads from every other, and clouds charge for traffic between zones. The first
+      # worker may start in any zone, and the others follow it.
+      affinity:
+        podAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: topology.kubernetes.io/zone
+              labelSelector: {matchLabels: {app: lineal-worker}}
       # Longer than --drain-timeout, which is 25 s.
       terminationGracePeriodSeconds: 30
       containers:
