@@ -8,17 +8,23 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+CHUNK_BYTES = 4 << 20
 
-def send_on_request(connection: socket.socket, content: bytes) -> None:
+
+def send_on_request(connection: socket.socket, chunk: memoryview, byte_count: int) -> None:
     with connection:
         while connection.recv(1):
-            connection.sendall(content)
+            for offset in range(0, byte_count, len(chunk)):
+                connection.sendall(chunk[:byte_count - offset])
 
 
 def fetch_share(connection: socket.socket, byte_count: int) -> None:
     connection.sendall(b"1")
-    if len(connection.recv(byte_count, socket.MSG_WAITALL)) != byte_count:
-        raise EOFError(f"{connection.getpeername()} sent fewer than {byte_count} bytes")
+    buffer = bytearray(min(byte_count, CHUNK_BYTES))
+    for offset in range(0, byte_count, CHUNK_BYTES):
+        length = min(CHUNK_BYTES, byte_count - offset)
+        if connection.recv_into(buffer, length, socket.MSG_WAITALL) != length:
+            raise EOFError(f"{connection.getpeername()} sent fewer than {byte_count} bytes")
 
 
 def sleep_until(unix_time: float) -> None:
@@ -36,18 +42,19 @@ def main() -> None:
     args = parser.parse_args()
     peers = args.peers.split(",")
     random.shuffle(peers)
-    content = random.randbytes(args.megabytes * 10**6 // len(peers))
+    byte_count = args.megabytes * 10**6 // len(peers)
+    chunk = memoryview(random.randbytes(CHUNK_BYTES))
     with socket.create_server(("", args.port), backlog=len(peers)) as listener, ThreadPoolExecutor(2 * len(peers)) as threads:
         connect_time = args.start_time - args.connect_seconds
         sleep_until(connect_time)
         attempts = [threads.submit(socket.create_connection, (peer, args.port)) for peer in peers]
         for _ in peers:
-            threads.submit(send_on_request, listener.accept()[0], content)
+            threads.submit(send_on_request, listener.accept()[0], chunk, byte_count)
         connections = [attempt.result() for attempt in attempts]
         connect_seconds = time.time() - connect_time
         sleep_until(args.start_time)
         with ThreadPoolExecutor(args.concurrency) as receivers:
-            list(receivers.map(lambda connection: fetch_share(connection, len(content)), connections))
+            list(receivers.map(lambda connection: fetch_share(connection, byte_count), connections))
         print(f"{connect_seconds:.2f} {time.time() - args.start_time:.2f}", flush=True)
         for connection in connections:
             connection.close()

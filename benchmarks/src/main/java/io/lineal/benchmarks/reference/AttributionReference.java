@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 
 /**
  * Computes the summary of {@code cluster/summary.sql} for generated input on one machine. It
- * derives each row from its index, so billions of clicks need no disk and about 2 bytes of memory
+ * derives each row from its index, so billions of clicks need no disk and under 1 byte of memory
  * each.
  */
 public final class AttributionReference {
@@ -40,22 +40,31 @@ public final class AttributionReference {
     @Option(names = "--id-type")
     IdType idType = IdType.STRING;
 
+    @Option(
+        names = "--sample-interval",
+        description = "The checksum covers the clicks whose milliseconds are a multiple of this.")
+    int sampleInterval = 1;
+
     @Override
     public void run() {
       GeneratedRows rows =
           dataKind == DataKind.SIMPLE
               ? new SimpleRows(clickCount, seed)
               : new RealisticRows(clickCount, seed, idType == IdType.STRING);
-      System.out.println(new AttributionReference(rows).computeSummary());
+      System.out.println(new AttributionReference(rows, sampleInterval).computeSummary());
     }
   }
 
   private static final long WINDOW_MILLIS = Duration.ofDays(7).toMillis();
 
   private final GeneratedRows rows;
+  private final int sampleInterval;
   private final AtomicLongArray deliveredClicks;
 
-  /** Each visitor's orders as a linked list. Entries are an index plus 1, so that 0 means none. */
+  /**
+   * The orders as one linked list per bucket of visitors, who can exceed an array's length. Entries
+   * are an index plus 1, so that 0 means none.
+   */
   private final AtomicIntegerArray firstOrders;
 
   private final int[] nextOrders;
@@ -66,10 +75,11 @@ public final class AttributionReference {
   private final LongAdder totalCents = new LongAdder();
   private final LongAdder checksum = new LongAdder();
 
-  AttributionReference(GeneratedRows rows) {
+  AttributionReference(GeneratedRows rows, int sampleInterval) {
+    this.sampleInterval = sampleInterval;
     this.rows = rows;
     deliveredClicks = new AtomicLongArray(Math.toIntExact(rows.getClickCount() / 64 + 1));
-    firstOrders = new AtomicIntegerArray(rows.getVisitorCount());
+    firstOrders = new AtomicIntegerArray((int) Math.min(rows.getVisitorCount(), rows.getOrderCount() + 1));
     nextOrders = new int[rows.getOrderCount()];
     lastTouches = new AtomicLongArray(rows.getOrderCount());
   }
@@ -94,7 +104,7 @@ public final class AttributionReference {
         .filter(order -> rows.getOrderVisitor(order) >= 0)
         .forEach(
             order ->
-                nextOrders[order] = firstOrders.getAndSet(rows.getOrderVisitor(order), order + 1));
+                nextOrders[order] = firstOrders.getAndSet(getBucket(rows.getOrderVisitor(order)), order + 1));
     streamUniqueClicks().forEach(this::updateLastTouches);
     streamUniqueClicks().forEach(this::addOutputRow);
     return rowCount + "," + creditedClickCount + "," + totalCents + "," + checksum + ",1";
@@ -111,9 +121,10 @@ public final class AttributionReference {
 
   private void updateLastTouches(long click) {
     long clickMillis = rows.getClickMillis(click);
-    for (int order = getFirstOrder(click); order >= 0; order = nextOrders[order] - 1) {
+    long visitor = rows.getClickVisitor(click);
+    for (int order = getFirstOrder(visitor); order >= 0; order = nextOrders[order] - 1) {
       long ageMillis = rows.getOrderMillis(order) - clickMillis;
-      if (ageMillis >= 0 && ageMillis < WINDOW_MILLIS) {
+      if (ageMillis >= 0 && ageMillis < WINDOW_MILLIS && rows.getOrderVisitor(order) == visitor) {
         lastTouches.updateAndGet(
             order, touch -> touch == 0 || isLater(click, touch - 1) ? click + 1 : touch);
       }
@@ -128,24 +139,30 @@ public final class AttributionReference {
   private void addOutputRow(long click) {
     long orderCount = 0;
     long cents = 0;
-    for (int order = getFirstOrder(click); order >= 0; order = nextOrders[order] - 1) {
+    long visitor = rows.getClickVisitor(click);
+    for (int order = getFirstOrder(visitor); order >= 0; order = nextOrders[order] - 1) {
       if (lastTouches.get(order) == click + 1) {
         orderCount++;
         cents += rows.getOrderCents(order);
       }
     }
-    long hash = rows.hashClick(click);
+    rowCount.increment();
     if (orderCount > 0) {
-      hash = Draws.hashLong(cents, Draws.hashLong(orderCount, hash));
       creditedClickCount.increment();
       totalCents.add(cents);
     }
-    rowCount.increment();
-    checksum.add(hash >>> 36);
+    if (rows.getClickMillis(click) % sampleInterval == 0) {
+      long hash = rows.hashClick(click);
+      checksum.add(
+          (orderCount > 0 ? Draws.hashLong(cents, Draws.hashLong(orderCount, hash)) : hash) >>> 36);
+    }
   }
 
-  private int getFirstOrder(long click) {
-    int visitor = rows.getClickVisitor(click);
-    return visitor < 0 ? -1 : firstOrders.get(visitor) - 1;
+  private int getFirstOrder(long visitor) {
+    return visitor < 0 ? -1 : firstOrders.get(getBucket(visitor)) - 1;
+  }
+
+  private int getBucket(long visitor) {
+    return (int) (visitor % firstOrders.length());
   }
 }

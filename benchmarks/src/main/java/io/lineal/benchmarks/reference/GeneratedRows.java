@@ -10,7 +10,7 @@ interface GeneratedRows {
   int getOrderCount();
 
   /** Returns a number above every visitor index. */
-  int getVisitorCount();
+  long getVisitorCount();
 
   /** Returns the click that a row of the log delivers. */
   long getDeliveredClick(long row);
@@ -21,12 +21,12 @@ interface GeneratedRows {
   int compareClickIds(long click, long other);
 
   /** Returns -1 for an unknown visitor. */
-  int getClickVisitor(long click);
+  long getClickVisitor(long click);
 
   long getClickMillis(long click);
 
   /** Returns -1 for an order that has no visitor or is not completed. */
-  int getOrderVisitor(int order);
+  long getOrderVisitor(int order);
 
   long getOrderMillis(int order);
 

@@ -58,8 +58,8 @@ final class RealisticRows implements GeneratedRows {
   }
 
   @Override
-  public int getVisitorCount() {
-    return Math.toIntExact(FIRST_ORDINARY_VISITOR + Math.max(clickCount / 4, 2000));
+  public long getVisitorCount() {
+    return FIRST_ORDINARY_VISITOR + Math.max(clickCount / 4, 2000);
   }
 
   @Override
@@ -84,7 +84,7 @@ final class RealisticRows implements GeneratedRows {
   }
 
   @Override
-  public int getClickVisitor(long click) {
+  public long getClickVisitor(long click) {
     long percentile = draws.drawBelow(click, 3, 100);
     if (percentile < 2) {
       return -1;
@@ -103,7 +103,7 @@ final class RealisticRows implements GeneratedRows {
   }
 
   @Override
-  public int getOrderVisitor(int order) {
+  public long getOrderVisitor(int order) {
     if (draws.drawBelow(order, 21, 100) < 3 || draws.drawBelow(order, 25, 20) < 2) {
       return -1;
     }
@@ -129,7 +129,7 @@ final class RealisticRows implements GeneratedRows {
         hasStringIds
             ? hashString(formatClickId(click), Draws.HASH_SEED)
             : hashLong(draws.drawBits(click, 1) >>> 1, Draws.HASH_SEED);
-    int visitor = getClickVisitor(click);
+    long visitor = getClickVisitor(click);
     if (visitor >= 0) {
       hash =
           hasStringIds
@@ -155,10 +155,10 @@ final class RealisticRows implements GeneratedRows {
     return MONTH_START_MILLIS + (long) (click * ((double) MONTH_MILLIS / clickCount));
   }
 
-  private int drawOrdinaryVisitor(long click) {
+  private long drawOrdinaryVisitor(long click) {
     double draw = draws.drawUniform(click, 4);
     return FIRST_ORDINARY_VISITOR
-        + (int) (draw * draw * (getVisitorCount() - FIRST_ORDINARY_VISITOR));
+        + (long) (draw * draw * (getVisitorCount() - FIRST_ORDINARY_VISITOR));
   }
 
   private String formatClickId(long click) {

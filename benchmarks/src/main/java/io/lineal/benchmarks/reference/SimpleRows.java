@@ -24,8 +24,8 @@ final class SimpleRows implements GeneratedRows {
   }
 
   @Override
-  public int getVisitorCount() {
-    return Math.toIntExact(Math.max(clickCount / 20, 2000));
+  public long getVisitorCount() {
+    return Math.max(clickCount / 20, 2000);
   }
 
   @Override
@@ -44,13 +44,13 @@ final class SimpleRows implements GeneratedRows {
   }
 
   @Override
-  public int getClickVisitor(long click) {
+  public long getClickVisitor(long click) {
     if (draws.drawBelow(click, 2, 200) == 0) {
       return -1;
     }
     return draws.drawBelow(click, 3, 5) == 0
         ? draws.drawZipf(click, 4, 1000)
-        : (int) draws.drawBelow(click, 4, getVisitorCount());
+        : draws.drawBelow(click, 4, getVisitorCount());
   }
 
   @Override
@@ -59,10 +59,10 @@ final class SimpleRows implements GeneratedRows {
   }
 
   @Override
-  public int getOrderVisitor(int order) {
+  public long getOrderVisitor(int order) {
     return draws.drawBelow(order, 21, 100) == 0 || draws.drawBelow(order, 25, 20) < 2
         ? -1
-        : (int) draws.drawBelow(order, 22, getVisitorCount());
+        : draws.drawBelow(order, 22, getVisitorCount());
   }
 
   @Override
@@ -78,7 +78,7 @@ final class SimpleRows implements GeneratedRows {
   @Override
   public long hashClick(long click) {
     long hash = hashLong(getClickId(click), Draws.HASH_SEED);
-    int visitor = getClickVisitor(click);
+    long visitor = getClickVisitor(click);
     if (visitor >= 0) {
       hash = hashLong(draws.drawBits(visitor, 0) >>> 1, hash);
     }

@@ -1,5 +1,7 @@
 package io.lineal.benchmarks.reference;
 
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.cli.demo.AttributionWorkload;
@@ -19,7 +21,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AttributionReferenceTest {
   private static final long CLICK_COUNT = 30_011;
@@ -28,8 +30,8 @@ class AttributionReferenceTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @EnumSource(GeneratedLogs.class)
-  void predictsSummaryOfMainJob(GeneratedLogs logs) throws IOException {
+  @CsvSource({"SIMPLE,1", "REALISTIC,1", "REALISTIC_BIGINT,1", "REALISTIC,7"})
+  void predictsSummaryOfMainJob(GeneratedLogs logs, int sampleInterval) throws IOException {
     GeneratedRows rows =
         logs == GeneratedLogs.SIMPLE
             ? new SimpleRows(CLICK_COUNT, SEED)
@@ -41,14 +43,22 @@ class AttributionReferenceTest {
         StandaloneEngine.startInProcess(warehouse, ScratchDirectory.create(directory), 2)) {
       runJob(engine, logs.createRequest(CLICK_COUNT, SEED, warehouse, Map.of()));
       runJob(engine, AttributionWorkload.createAttributionRequest(warehouse));
-      String query = Files.readString(Path.of("cluster/summary.sql"));
+      String query = Files.readString(Path.of("cluster/summary.sql")).replace("% 1 = 0", "% " + sampleInterval + " = 0");
       String jobId = runJob(engine, new JobRequest(query, Map.of(), warehouse)).jobId();
       engine
           .getJobService()
           .readResult(jobId, 0, row -> row.forEach(value -> summary.add(String.valueOf(value))));
     }
 
-    assertThat(summary).hasToString(new AttributionReference(rows).computeSummary());
+    assertThat(summary).hasToString(new AttributionReference(rows, sampleInterval).computeSummary());
+  }
+
+  @Test
+  void visitorsOfALargeInputExceedAnInt() {
+    GeneratedRows rows = new RealisticRows(14_400_000_000L, SEED, true);
+
+    assertThat(LongStream.range(0, 1000).map(rows::getClickVisitor).max().orElseThrow())
+        .isBetween((long) Integer.MAX_VALUE, rows.getVisitorCount());
   }
 
   private static JobStatus runJob(Engine engine, JobRequest request) {
