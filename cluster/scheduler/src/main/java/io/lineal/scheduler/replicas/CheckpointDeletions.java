@@ -137,12 +137,14 @@ public final class CheckpointDeletions {
     deleteWhenDurable(job, otherSegments);
   }
 
+  /** The excepted settings promise that no loss of workers causes a rollback. */
   private static boolean mayAbandon(StageRuntime run, boolean includesNondeterministic) {
     return run.stage.isShuffle()
         && run.job.checkpointMode == RecoverySettings.CheckpointMode.AUTO
         && !run.isSharedAcrossCommits()
         && (run.stage.isDeterministic()
             || (includesNondeterministic
+                && run.job.checkpointTarget != RecoverySettings.CheckpointTarget.STORE
                 && run.job.state.getSetting(RecoverySettings.ROLLBACK_LIMIT) != 0));
   }
 
