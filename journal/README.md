@@ -169,6 +169,8 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [cluster-scale](cluster-scale.md) | From 10 to 1,000 machines |
 | [400-workers](400-workers.md) | The main job on 400 and 100 machines |
 | [time-table-0.4.1](time-table-0.4.1.md) | Where the time goes on 400 workers, before and after the work on 0.4.1 |
+| [full-size-0.4.1](full-size-0.4.1.md) | Where the time goes with 1.9 TB on 400 cores |
+| [bounded-storage](bounded-storage.md) | When copies are deleted, their budget, and a full store |
 | [production-path](production-path.md) | The main job with HTTPS, checkpoints and many partitions |
 | [last-stage-limits](last-stage-limits.md) | The roofline of the lookup and write |
 | [last-stage-floor](last-stage-floor.md) | What remains in the last stage on three inputs, and what did not pay |
