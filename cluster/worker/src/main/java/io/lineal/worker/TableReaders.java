@@ -1,5 +1,7 @@
 package io.lineal.worker;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.lineal.core.file.SplitManifest;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
@@ -50,6 +52,9 @@ final class TableReaders implements AutoCloseable {
   private final LookupPrefetcher prefetcher;
   private final Set<String> cachedLocations = new HashSet<>();
 
+  /** By cached location, the stages that look it up and have not finished on this worker. */
+  private final Map<String, Set<Integer>> lookupStageIds = new HashMap<>();
+
   /** The cached locations in which a lookup reads a column of the first scan again. */
   private final Set<String> rereadLocations = new HashSet<>();
 
@@ -73,7 +78,7 @@ final class TableReaders implements AutoCloseable {
             task -> Thread.ofPlatform().name("lookup-prefetch").daemon().start(task));
     firstReader = cache::readAndKeepRange;
     lookupReader = cache::readRange;
-    plan.stages().forEach(stage -> addCachedLocations(stage.root()));
+    plan.stages().forEach(stage -> addCachedLocations(stage.id(), stage.root()));
     if (!cachedLocations.isEmpty()) {
       Thread.ofPlatform().name("input-cache").daemon().start(this::evictUntilClosed);
     }
@@ -94,6 +99,19 @@ final class TableReaders implements AutoCloseable {
     if (isFirstScan(scan) && cachedLocations.contains(scan.location())) {
       prefetcher.recordScan(stage, scan, tasks);
     }
+  }
+
+  /** Frees the ranges of the tables whose last lookup has ended. A repair reads the store. */
+  void recordFinishedStage(int stageId) {
+    lookupStageIds.forEach(
+        (location, stageIds) -> {
+          if (stageIds.remove(stageId) && stageIds.isEmpty()) {
+            Thread.ofPlatform()
+                .name("input-cache")
+                .daemon()
+                .start(() -> cache.discardObjects(location + "/"));
+          }
+        });
   }
 
   private SplitCursor openSplits(TableScan scan) {
@@ -122,16 +140,17 @@ final class TableReaders implements AutoCloseable {
     closeSignal.countDown();
   }
 
-  private void addCachedLocations(PlanNode node) {
+  private void addCachedLocations(int stageId, PlanNode node) {
     if (node instanceof PlanNode.Scan(TableScan scan, var _)
         && scan.isLookup()
         && Uris.isRemote(scan.location())) {
       cachedLocations.add(scan.location());
+      lookupStageIds.computeIfAbsent(scan.location(), _ -> new HashSet<>()).add(stageId);
       if (!Collections.disjoint(scan.columns(), Objects.requireNonNull(scan.pairedColumns()))) {
         rereadLocations.add(scan.location());
       }
     }
-    node.getInputs().forEach(this::addCachedLocations);
+    node.getInputs().forEach(input -> addCachedLocations(stageId, input));
   }
 
   private void evictUntilClosed() {

@@ -124,6 +124,11 @@ final class WorkerJob {
     }
   }
 
+  void finishStage(StageAttempt stage) {
+    releaseStage(stage);
+    tableReaders.recordFinishedStage(stage.stageId());
+  }
+
   void dropStage(StageAttempt stage) {
     releaseStage(stage);
     exchange.dropStage(stage);

@@ -153,7 +153,7 @@ final class WorkerState {
         findJob(drop.stage()).ifPresent(job -> job.dropStage(drop.stage()));
       }
       case ReleaseStageAttempt release ->
-          findJob(release.stage()).ifPresent(job -> job.releaseStage(release.stage()));
+          findJob(release.stage()).ifPresent(job -> job.finishStage(release.stage()));
       case EndJob end -> endJob(end.jobId());
       case Shutdown _ -> shutdownListener.run();
     }

@@ -111,6 +111,11 @@ public final class InputCache implements AutoCloseable {
     deleteFiles(index.removeBytes(-disk.getSpareBytes()));
   }
 
+  /** Deletes the ranges of the objects whose URIs start with {@code uriPrefix}. */
+  public void discardObjects(String uriPrefix) {
+    deleteFiles(index.removeObjects(uriPrefix));
+  }
+
   /** Deletes all files. Later reads go to the store. */
   @Override
   public void close() {

@@ -1,5 +1,6 @@
 package io.lineal.storage.cache;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -75,6 +76,16 @@ final class RangeIndex {
       for (CachedRange range : objects.pollLastEntry().getValue().values()) {
         removed.add(range);
         removedBytes += range.getLength();
+      }
+    }
+    return removed;
+  }
+
+  synchronized List<CachedRange> removeObjects(String uriPrefix) {
+    List<CachedRange> removed = new ArrayList<>();
+    for (ObjectKey key : List.copyOf(objects.keySet())) {
+      if (key.uri().startsWith(uriPrefix)) {
+        removed.addAll(Objects.requireNonNull(objects.remove(key)).values());
       }
     }
     return removed;

@@ -89,6 +89,21 @@ class InputCacheTest {
   }
 
   @Test
+  void discardedObjectsFreeTheirFilesAndComeFromTheStore() {
+    scanObject(cache::readAndKeepRange, "clicks/a");
+    scanObject(cache::readAndKeepRange, "clicks2/a");
+    storeBytes.set(0);
+
+    cache.discardObjects("clicks/");
+
+    assertThat(listFiles()).hasSize(RANGE_COUNT);
+    scanObject(cache::readRange, "clicks2/a");
+    assertThat(storeBytes).hasValue(0);
+    scanObject(cache::readRange, "clicks/a");
+    assertThat(storeBytes).hasValue(OBJECT_BYTES);
+  }
+
+  @Test
   void onlyTheMissingPartOfARangeIsRequested() {
     assertRange(cache::readAndKeepRange, "a", 0, 1000);
     assertRange(cache::readAndKeepRange, "a", 5000, 1000);
