@@ -147,6 +147,21 @@ class BoundedStoreTest {
     assertThat(listDeletedCheckpoints(1)).isEqualTo(listSegments(1));
   }
 
+  @Test
+  void refusalsBesideSuccessfulWritesKeepTheRandomCopies() {
+    copyAllStagesUntilTheWrite();
+
+    for (int round = 0; round < 3; round++) {
+      refuseWrites(20);
+      while (cluster.assignments.isEmpty()) {
+        cluster.advanceTime(250);
+      }
+      cluster.reportSuccess(cluster.assignments.getFirst());
+    }
+
+    assertThat(listDeletedCheckpoints(1)).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aFullStoreKeepsTheLastCopyOfANeededSegment(boolean isDraining) {

@@ -316,6 +316,9 @@ public final class EventRouter {
         if (execution != null) {
           jobs.recordReport(success.batch(), success.metrics());
           backoffs.recordSuccess(worker);
+          if (!success.files().manifests().isEmpty()) {
+            deletions.recordSuccessfulWrite();
+          }
           acceptance.handleSuccess(execution, success);
         }
       }
@@ -336,8 +339,10 @@ public final class EventRouter {
       case WorkerMessage.FetchFailed failure -> failures.handleFetchFailure(worker, failure);
       case WorkerMessage.SegmentVerified verification ->
           failures.handleVerification(worker, verification);
-      case WorkerMessage.CheckpointSucceeded success ->
-          acceptance.handleCheckpoint(worker, success.segment());
+      case WorkerMessage.CheckpointSucceeded success -> {
+        deletions.recordSuccessfulWrite();
+        acceptance.handleCheckpoint(worker, success.segment());
+      }
       case WorkerMessage.CheckpointFailed failure -> handleCheckpointFailure(worker, failure);
       case WorkerMessage.CopyFinished finished ->
           peerCopies

@@ -46,6 +46,7 @@ public final class CheckpointDeletions {
   private final Map<JobRuntime, List<ExecutionId>> pendingIds = new HashMap<>();
 
   private @Nullable FullPeriod fullPeriod;
+  private long lastWriteMillis = Long.MIN_VALUE;
 
   public CheckpointDeletions(
       SchedulerConfig config,
@@ -84,6 +85,11 @@ public final class CheckpointDeletions {
     }
   }
 
+  /** While some writes succeed, the refusals of others justify no risk of a rollback. */
+  public void recordSuccessfulWrite() {
+    lastWriteMillis = timers.getNowMillis();
+  }
+
   /** Handles a write of any job, or of the log, that the store has refused for lack of space. */
   public void handleFullStore(String message) {
     long nowMillis = timers.getNowMillis();
@@ -103,7 +109,7 @@ public final class CheckpointDeletions {
       }
       // A new leader knows neither the holders nor the needs yet.
       if (!job.isAwaitingRegistrations()) {
-        freeSpace(job, nowMillis - startMillis >= timeoutMillis);
+        freeSpace(job, nowMillis - Math.max(startMillis, lastWriteMillis) >= timeoutMillis);
       }
     }
   }

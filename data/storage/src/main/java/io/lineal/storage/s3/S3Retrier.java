@@ -36,7 +36,6 @@ final class S3Retrier {
   private static final Set<String> TRANSIENT_ERROR_CODES =
       Set.of(
           "RequestTimeout",
-          "IncompleteBody",
           "BadDigest",
           "XAmzContentChecksumMismatch",
           "XAmzContentSHA256Mismatch",
@@ -46,9 +45,15 @@ final class S3Retrier {
           // A bucket that KMS encrypts can report throttling with status 400.
           "KMS.ThrottlingException");
 
-  /** The full quotas of MinIO and Ceph have the statuses 400 and 403, and full disks 507. */
-  private static final Set<String> QUOTA_ERROR_CODES =
-      Set.of("XMinioAdminBucketQuotaExceeded", "QuotaExceeded");
+  /**
+   * The full quotas of MinIO and Ceph have the statuses 400 and 403. A full disk has 507, but MinIO
+   * reports one that fills during the request as an incomplete body.
+   */
+  private static final Set<String> FULL_STORE_ERROR_CODES =
+      Set.of("XMinioAdminBucketQuotaExceeded", "QuotaExceeded", "IncompleteBody");
+
+  /** The leader frees space once it hears of a full store, so that gets only brief retries. */
+  private static final int MAX_FULL_STORE_RESPONSE_COUNT = 7;
 
   private static final long FIRST_DELAY_MILLIS = 10;
   private static final long MAX_DELAY_MILLIS = 2000;
@@ -73,6 +78,7 @@ final class S3Retrier {
     DelegatedAccess.Source source = DelegatedAccess.findSource(location.toString());
     long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
     boolean hasRenewed = false;
+    int fullResponseCount = 0;
     for (long delayMillis = FIRST_DELAY_MILLIS;
         ;
         delayMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS)) {
@@ -131,10 +137,9 @@ final class S3Retrier {
                   .formatted(operation, location),
               e);
         }
-        // The leader frees space once it hears of this, so a full store gets only brief retries.
         if (e instanceof S3Exception response
             && isFullStore(response)
-            && (delayMillis == MAX_DELAY_MILLIS || System.nanoTime() - deadlineNanos > 0)) {
+            && ++fullResponseCount == MAX_FULL_STORE_RESPONSE_COUNT) {
           throw new LinealException(
               code,
               FullStoreErrors.formatMessage(
@@ -166,7 +171,7 @@ final class S3Retrier {
   }
 
   private static boolean isFullStore(S3Exception response) {
-    return response.statusCode() == 507 || QUOTA_ERROR_CODES.contains(getErrorCode(response));
+    return response.statusCode() == 507 || FULL_STORE_ERROR_CODES.contains(getErrorCode(response));
   }
 
   static String getErrorCode(S3Exception response) {

@@ -1,5 +1,7 @@
 package io.lineal.storage.s3;
 
+import io.lineal.core.error.LinealException;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -194,6 +196,20 @@ class S3ResponseTest {
   void notFoundWithARequestIdNeedsNoSecondRequest() throws IOException {
     assertThat(findObject(List.of(formatError("404 No\r\nx-amz-request-id: 1", ""), HEAD, HEAD)))
         .isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"507 Full, XMinioStorageFull", "400 Bad, IncompleteBody", "403 No, QuotaExceeded"})
+  void storeThatStaysFullIsNamed(String status, String code) {
+    assertThatThrownBy(
+            () ->
+                callStore(
+                    Collections.nCopies(7, formatError(status, code)),
+                    store -> store.putIfAbsent("s3://bucket/object", new byte[0])))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.STORE_UNAVAILABLE))
+        .hasMessageContaining("the store is full");
   }
 
   @ParameterizedTest
