@@ -79,7 +79,8 @@ public final class AttributionReference {
     this.sampleInterval = sampleInterval;
     this.rows = rows;
     deliveredClicks = new AtomicLongArray(Math.toIntExact(rows.getClickCount() / 64 + 1));
-    firstOrders = new AtomicIntegerArray((int) Math.min(rows.getVisitorCount(), rows.getOrderCount() + 1));
+    firstOrders =
+        new AtomicIntegerArray((int) Math.min(rows.getVisitorCount(), rows.getOrderCount() + 1));
     nextOrders = new int[rows.getOrderCount()];
     lastTouches = new AtomicLongArray(rows.getOrderCount());
   }
@@ -104,7 +105,8 @@ public final class AttributionReference {
         .filter(order -> rows.getOrderVisitor(order) >= 0)
         .forEach(
             order ->
-                nextOrders[order] = firstOrders.getAndSet(getBucket(rows.getOrderVisitor(order)), order + 1));
+                nextOrders[order] =
+                    firstOrders.getAndSet(getBucket(rows.getOrderVisitor(order)), order + 1));
     streamUniqueClicks().forEach(this::updateLastTouches);
     streamUniqueClicks().forEach(this::addOutputRow);
     return rowCount + "," + creditedClickCount + "," + totalCents + "," + checksum + ",1";

@@ -1,7 +1,5 @@
 package io.lineal.benchmarks.reference;
 
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.cli.demo.AttributionWorkload;
@@ -19,6 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,14 +43,17 @@ class AttributionReferenceTest {
         StandaloneEngine.startInProcess(warehouse, ScratchDirectory.create(directory), 2)) {
       runJob(engine, logs.createRequest(CLICK_COUNT, SEED, warehouse, Map.of()));
       runJob(engine, AttributionWorkload.createAttributionRequest(warehouse));
-      String query = Files.readString(Path.of("cluster/summary.sql")).replace("% 1 = 0", "% " + sampleInterval + " = 0");
+      String query =
+          Files.readString(Path.of("cluster/summary.sql"))
+              .replace("% 1 = 0", "% " + sampleInterval + " = 0");
       String jobId = runJob(engine, new JobRequest(query, Map.of(), warehouse)).jobId();
       engine
           .getJobService()
           .readResult(jobId, 0, row -> row.forEach(value -> summary.add(String.valueOf(value))));
     }
 
-    assertThat(summary).hasToString(new AttributionReference(rows, sampleInterval).computeSummary());
+    assertThat(summary)
+        .hasToString(new AttributionReference(rows, sampleInterval).computeSummary());
   }
 
   @Test

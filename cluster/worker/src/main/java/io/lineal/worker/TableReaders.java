@@ -1,7 +1,5 @@
 package io.lineal.worker;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.lineal.core.file.SplitManifest;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
@@ -22,7 +20,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;

@@ -1,10 +1,14 @@
 package io.lineal.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.FullStoreErrors;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.file.DataFile;
 import io.lineal.core.settings.WriteSettings.CompressionPreference;
 import io.lineal.core.table.TableLayout;
@@ -35,6 +39,9 @@ class ShardedFileSizeTest {
 
   private final UploadSchedule schedule = UploadSchedule.createForShardedBucket(1);
   private final Random random = new Random(1);
+  private final List<String> storedUris = new ArrayList<>();
+  private int maxFileCount = Integer.MAX_VALUE;
+  private String errorMessage = "";
 
   @ParameterizedTest
   @CsvSource({"2,APPEND,3", "1,APPEND,1", "2,COMPACT,1"})
@@ -79,6 +86,24 @@ class ShardedFileSizeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void batchDeletesItsFilesOnlyIfTheStoreIsFull(boolean isFull) {
+    maxFileCount = 2;
+    errorMessage = isFull ? FullStoreErrors.formatMessage("PUT failed") : "PUT failed";
+
+    assertThatThrownBy(
+            () -> {
+              try (DataFileWriter writer = createWriter(2, TableTarget.WriteMode.APPEND)) {
+                addRandomRows(writer, 40);
+                var _ = writer.finish();
+              }
+            })
+        .hasMessageContaining(errorMessage);
+
+    assertThat(storedUris).hasSize(isFull ? 0 : 2);
+  }
+
   private void addRandomRows(DataFileWriter writer, int mebibytes) {
     int rowCount = (1 << 20) / PAGES_PER_MIB / Long.BYTES;
     for (int page = 0; page < mebibytes * PAGES_PER_MIB; page++) {
@@ -92,6 +117,21 @@ class ShardedFileSizeTest {
         new RecordingStore() {
           @Override
           public void putObject(String uri, List<ByteBuffer> content) {}
+
+          @Override
+          public synchronized String putEquivalentObject(
+              List<String> uris, List<ByteBuffer> content) {
+            if (storedUris.size() == maxFileCount) {
+              throw new LinealException(ErrorCode.STORE_UNAVAILABLE, errorMessage);
+            }
+            storedUris.add(uris.getFirst());
+            return uris.getFirst();
+          }
+
+          @Override
+          public synchronized void deleteObjects(List<String> uris) {
+            storedUris.removeAll(uris);
+          }
 
           @Override
           public ObjectLocation locateObject(String uri) {

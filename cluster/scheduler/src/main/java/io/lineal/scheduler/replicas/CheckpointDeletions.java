@@ -158,7 +158,11 @@ public final class CheckpointDeletions {
     boolean usesOnlyPeers =
         run.job.checkpointTarget == RecoverySettings.CheckpointTarget.PEER
             && CheckpointTargets.mayUsePeers(run);
-    if (CheckpointScopes.isCheckpointed(run) && !run.replication.isObsolete() && !usesOnlyPeers) {
+    boolean usesStore = run.isNeeded() || run.attempt.getCheckpointedTaskCount() > 0;
+    if (CheckpointScopes.isCheckpointed(run)
+        && !run.replication.isObsolete()
+        && usesStore
+        && !usesOnlyPeers) {
       run.replication.abandoned = true;
       run.attempt.getSegments().forEach(replicas.getStage(run)::indexUncopiedSegment);
       run.job.addTimelineEvent(

@@ -1,6 +1,8 @@
 package io.lineal.format.output;
 
 import io.lineal.core.concurrent.BackgroundTasks;
+import io.lineal.core.error.FullStoreErrors;
+import io.lineal.core.error.LinealException;
 import io.lineal.core.task.MemoryBudget;
 import io.lineal.format.parquet.write.FileContent;
 import io.lineal.storage.ObjectPlacement;
@@ -10,8 +12,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Stores finished files in the background, so that their PUTs overlap with encoding and with each
@@ -33,7 +37,9 @@ public final class UploadQueue implements AutoCloseable {
   private final MemoryBudget budget;
   private final UploadSchedule schedule;
   private final Deque<Upload> uploads = new ArrayDeque<>();
+  private final Queue<String> storedUris = new ConcurrentLinkedQueue<>();
   private long pendingBytes;
+  private volatile boolean hasFoundStoreFull;
   private volatile boolean isClosed;
 
   public UploadQueue(Store store, MemoryBudget budget, UploadSchedule schedule) {
@@ -77,8 +83,20 @@ public final class UploadQueue implements AutoCloseable {
     isClosed = true;
     uploads.forEach(upload -> upload.task().handle((_, _) -> upload).join());
     uploads.clear();
+    if (hasFoundStoreFull) {
+      deleteStoredFiles();
+    }
     budget.release(pendingBytes);
     pendingBytes = 0;
+  }
+
+  /** The batch has failed, and its retry needs the space of these files. */
+  private void deleteStoredFiles() {
+    try {
+      store.deleteObjects(List.copyOf(storedUris));
+    } catch (LinealException _) {
+      // The job's cleanup deletes them.
+    }
   }
 
   private String putFile(FileName name, FileContent content) {
@@ -92,9 +110,17 @@ public final class UploadQueue implements AutoCloseable {
             preferred.isPresent() ? preferred.getAsInt() : name.serverNumber(),
             name.uriPrefix(),
             name.suffix());
-    String uri = store.putEquivalentObject(candidateUris, content.getBuffers());
-    content.releaseBuffers();
-    return uri;
+    try {
+      String uri = store.putEquivalentObject(candidateUris, content.getBuffers());
+      storedUris.add(uri);
+      content.releaseBuffers();
+      return uri;
+    } catch (LinealException e) {
+      if (FullStoreErrors.isFullStore(String.valueOf(e.getMessage()))) {
+        hasFoundStoreFull = true;
+      }
+      throw e;
+    }
   }
 
   private void awaitOldest() {

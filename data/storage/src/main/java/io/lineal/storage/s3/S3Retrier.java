@@ -47,7 +47,7 @@ final class S3Retrier {
 
   /**
    * The full quotas of MinIO and Ceph have the statuses 400 and 403. A full disk has 507, but MinIO
-   * reports one that fills during the request as an incomplete body.
+   * reports one that fills during the request as an incomplete body or an internal error.
    */
   private static final Set<String> FULL_STORE_ERROR_CODES =
       Set.of("XMinioAdminBucketQuotaExceeded", "QuotaExceeded", "IncompleteBody");
@@ -171,7 +171,10 @@ final class S3Retrier {
   }
 
   private static boolean isFullStore(S3Exception response) {
-    return response.statusCode() == 507 || FULL_STORE_ERROR_CODES.contains(getErrorCode(response));
+    return response.statusCode() == 507
+        || FULL_STORE_ERROR_CODES.contains(getErrorCode(response))
+        || (response.statusCode() == 500
+            && describeFailure(response).contains("no space left on device"));
   }
 
   static String getErrorCode(S3Exception response) {
