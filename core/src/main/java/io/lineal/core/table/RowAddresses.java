@@ -18,6 +18,10 @@ public final class RowAddresses {
   public static final Field ADDRESS = new Field("$lineal_row_address", DataType.BIGINT);
 
   public static final int POSITION_BITS = 40;
+
+  /** An address, shifted right by this, is the index of its word in a bitmap of rows. */
+  public static final int WORD_SHIFT = 6;
+
   public static final int MAX_FILE_COUNT = 1 << (Long.SIZE - 1 - POSITION_BITS);
 
   private RowAddresses() {}

@@ -315,13 +315,9 @@ public record TableScan(
             TASK_STARTS, offsets.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
-  /** Returns a scan that opens no file. Each counts with the size of its row for the task count. */
+  /** Returns a scan that opens no file, and emits a row of partition values in its place. */
   public TableScan markAsListing() {
-    FileList files =
-        getFileList()
-            .withDeleteGroups(Map.of())
-            .mapFiles(file -> new InputFile(file.uri(), Long.BYTES, null, file.partitionValues()));
-    return withSplits(files).withDeletes(null).markAsCopy().addOption(LISTS_FILES, "true");
+    return markAsCopy().addOption(LISTS_FILES, "true");
   }
 
   public boolean isListing() {

@@ -51,7 +51,7 @@ public final class ScanInput implements TaskInput {
   private final Function<FileRequest, FileReader> readerFactory;
   private final MemoryBudget readAheadBudget;
   private final int taskCount;
-  private final long[] taskStarts;
+  private final TaskOffsets offsets;
   private final long totalBytes;
   private final long batchStart;
   private final long batchEnd;
@@ -98,10 +98,10 @@ public final class ScanInput implements TaskInput {
     this.splits = splits;
     this.readerFactory = readerFactory;
     this.taskCount = taskCount;
-    this.taskStarts = scan.listTaskStarts();
+    this.offsets = new TaskOffsets(scan, taskCount);
     this.totalBytes = scan.splits().byteCount();
-    this.batchStart = getTaskStart(tasks.start());
-    this.batchEnd = getTaskStart(tasks.end());
+    this.batchStart = offsets.getTaskStart(tasks.start());
+    this.batchEnd = offsets.getTaskStart(tasks.end());
     this.partitionValues = new FlatColumn[scan.columns().size()];
     this.addressIndex = scan.columns().indexOf(scan.schema().indexOf(RowAddresses.ADDRESS));
     this.rowKeyIndex = scan.columns().indexOf(scan.schema().indexOf(InputFile.ROW_KEY_COLUMN));
@@ -117,8 +117,8 @@ public final class ScanInput implements TaskInput {
 
   @Override
   public @Nullable Page readPage(int taskIndex) {
-    long taskStart = getTaskStart(taskIndex);
-    long taskEnd = getTaskStart(taskIndex + 1);
+    long taskStart = offsets.getTaskStart(taskIndex);
+    long taskEnd = offsets.getTaskStart(taskIndex + 1);
     if (taskIndex != currentTask) {
       currentTask = taskIndex;
       fileRowId = RowIds.createId(taskIndex, 0);
@@ -272,15 +272,6 @@ public final class ScanInput implements TaskInput {
       reader.close();
       reader = null;
     }
-  }
-
-  private long getTaskStart(int taskIndex) {
-    if (taskStarts.length == taskCount && taskIndex < taskCount) {
-      return taskStarts[taskIndex];
-    }
-    // This is totalBytes * taskIndex / taskCount, whose product can exceed 64 bits.
-
-    return totalBytes / taskCount * taskIndex + totalBytes % taskCount * taskIndex / taskCount;
   }
 
   private FileReader openFile(InputFile file) {

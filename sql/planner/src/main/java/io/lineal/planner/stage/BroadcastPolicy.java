@@ -32,6 +32,10 @@ final class BroadcastPolicy {
     this.firstBoundedGroup = firstBoundedGroup;
   }
 
+  boolean isSmall(double maxByteCount) {
+    return maxByteCount <= threshold;
+  }
+
   boolean isSmall(LogicalNode plan) {
     return estimator.estimateSize(plan).getByteCount() <= threshold && trustsEstimate(plan);
   }

@@ -168,6 +168,8 @@ public final class StagePlanner {
         scans.interleavePrunableScans(aggregate);
         yield new AggregatePlanner(context).planAggregate(aggregate, preferredKeys);
       }
+      case Join join when new RemovalPlanner(context, join).hasLargeBitmap() ->
+          new RemovalPlanner(context, join).planJoin();
       case Join join -> new JoinPlanner(context, join).planJoin(preferredKeys);
       case Window window -> new WindowPlanner(context).planWindow(window, preferredKeys);
       case TopN top -> new WindowPlanner(context).planTopN(top, preferredKeys);

@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer.query;
 
+import io.lineal.core.file.InputFile;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.RowAddresses;
@@ -27,6 +28,7 @@ record ListingTable(TableScan files) implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    return files.markAsListing().withSchema(getSchema(), columns, null);
+    // A file of one byte is listed by one task, and a million such files need no further task.
+    return files.mapFiles(file -> new InputFile(file.uri(), 1, null, file.partitionValues())).withDeletes(null).markAsListing().withSchema(getSchema(), columns, null);
   }
 }

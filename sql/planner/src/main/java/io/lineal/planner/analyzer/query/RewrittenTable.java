@@ -27,9 +27,6 @@ import java.util.Set;
 public record RewrittenTable(
     String name, AddressedTable table, List<RowSet> removals, Expression filePredicate) {
 
-  /** The bitmaps of this many rows take at most 512 MiB, however many of the rows are removed. */
-  private static final long MAX_BROADCAST_ROW_COUNT = 1L << 31;
-
   public static RewrittenTable create(String name, AddressedTable table) {
     return new RewrittenTable(name, table, List.of(), Expressions.FALSE);
   }
@@ -108,13 +105,13 @@ public record RewrittenTable(
     return keys.withPlan(Plans.createDistinct(keys.plan(), keys.getColumns()));
   }
 
-  /** With a broadcast, the remaining rows go from the scan to the writer without a shuffle. */
+  /** The remaining rows go from the scan to the writer without a shuffle. */
   private Relation removeRows(Relation rows, QueryContext context) {
     Relation remaining = rows;
     for (RowSet removed : removals) {
       remaining =
           removed.removeFrom(
-              remaining, table.estimateRowCount() <= MAX_BROADCAST_ROW_COUNT, context);
+              remaining, true, context);
     }
     return remaining;
   }

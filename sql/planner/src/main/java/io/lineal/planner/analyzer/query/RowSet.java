@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * @param words the index and the bits of each word that is not zero
  */
 public record RowSet(SharedRelation words) {
-  private static final int WORD_SHIFT = 6;
   private static final Expression ZERO = Expressions.createBigint(0);
 
   /**
@@ -41,7 +40,7 @@ public record RowSet(SharedRelation words) {
     ExpressionFactory factory = context.factory();
     List<Assignment> assignments = new ArrayList<>();
     ColumnReference index =
-        context.registry().assignColumn(shiftRight(address, WORD_SHIFT, context), assignments);
+        context.registry().assignColumn(shiftRight(address, RowAddresses.WORD_SHIFT, context), assignments);
     Expression bitValue = createBit(address, factory);
     ColumnReference bit = context.registry().assignColumn(bitValue, assignments);
     Aggregation bits = createAggregation("bit_or", bit, context);
@@ -77,8 +76,8 @@ public record RowSet(SharedRelation words) {
     return new RowSet(words);
   }
 
-  /** Returns those of {@code rows} whose last column, the address, is not in this set. */
-  public Relation removeFrom(Relation rows, boolean broadcasts, QueryContext context) {
+  /** Returns those of {@code rows} whose last column, the address, is not in this set. The hint keeps stored rows in the tasks of their scan; RemovalPlanner divides a large set by file. */
+  public Relation removeFrom(Relation rows, boolean isStored, QueryContext context) {
     ExpressionFactory factory = context.factory();
     Relation read = words.createRead(context.registry());
     ColumnReference address = rows.getColumns().getLast();
@@ -88,10 +87,10 @@ public record RowSet(SharedRelation words) {
         new Join(
             JoinKind.ANTI,
             rows.plan(),
-            broadcasts ? new BroadcastHint(read.plan()) : read.plan(),
+            isStored ? new BroadcastHint(read.plan()) : read.plan(),
             List.of(
                 factory.createCall(
-                    "=", shiftRight(address, WORD_SHIFT, context), read.getColumns().getFirst()),
+                    "=", shiftRight(address, RowAddresses.WORD_SHIFT, context), read.getColumns().getFirst()),
                 factory.createCall("<>", bit, ZERO))));
   }
 
@@ -103,7 +102,7 @@ public record RowSet(SharedRelation words) {
         read.withPlan(
             Plans.addFilter(read.plan(), List.of(Expressions.createPredicate(">=", index, ZERO)))),
         List.of(""),
-        List.of(shiftRight(index, RowAddresses.POSITION_BITS - WORD_SHIFT, context)),
+        List.of(shiftRight(index, RowAddresses.POSITION_BITS - RowAddresses.WORD_SHIFT, context)),
         context);
   }
 

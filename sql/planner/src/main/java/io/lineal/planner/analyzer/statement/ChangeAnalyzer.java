@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer.statement;
 
+import java.util.stream.IntStream;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.TableTarget;
@@ -241,7 +242,18 @@ public final class ChangeAnalyzer {
     }
     return Lists.map(
         Lists.findIndexes(branches, _ -> true),
-        i -> createCase(branches.get(i), Expressions.createNull(table.schema().get(i).type())));
+        i -> selectValue(branches.get(i), table.schema().get(i).type()));
+  }
+
+  /**
+   * A column that every clause copies needs no CASE, so it can be deferred. Its value in a row that
+   * no clause adds is not read.
+   */
+  private static Expression selectValue(List<Expression> branches, DataType type) {
+    long valueCount = IntStream.range(0, branches.size() / 2).mapToObj(i -> branches.get(2 * i + 1)).distinct().count();
+    return valueCount == 1 && branches.getLast() instanceof ColumnReference column
+        ? column
+        : createCase(branches, Expressions.createNull(type));
   }
 
   private static Expression createCase(List<Expression> branches, Expression otherwise) {
