@@ -1,16 +1,16 @@
 package io.lineal.format.scan;
 
-import io.lineal.format.splits.SplitCursor;
-import org.jspecify.annotations.Nullable;
+import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
+import io.lineal.core.file.InputFile;
+import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.table.TableScan;
+import io.lineal.core.task.TaskInput;
+import io.lineal.format.splits.SplitCursor;
 import java.util.Map;
 import java.util.Objects;
-import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.column.Column;
-import io.lineal.core.task.TaskInput;
-import io.lineal.core.file.InputFile;
-import io.lineal.core.table.TableScan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The input of a scan for which {@link TableScan#isListing} holds. A task emits one row of

@@ -1,29 +1,29 @@
 package io.lineal.planner.stage;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Assignment;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.planner.logical.ExpressionFactory;
-import io.lineal.core.table.RowAddresses;
-import io.lineal.planner.logical.JoinKind;
-import java.util.Map;
-import io.lineal.planner.statistics.Estimate;
-import io.lineal.planner.logical.Lists;
-import io.lineal.core.type.DataType;
-import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.Expressions;
-import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.JoinType;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.table.RowAddresses;
 import io.lineal.core.table.RowIds;
-import io.lineal.planner.logical.EquiCondition;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.type.DataType;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.logical.ExpressionFactory;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.statistics.Estimate;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the anti join of a table's stored rows with a large bitmap of those that DELETE, UPDATE or
@@ -91,9 +91,11 @@ record RemovalPlanner(StageContext context, Join join) {
               : null;
       case PlanNode.Filter _, PlanNode.ReadToEnd _ ->
           findAddressedScan(plan.getInputs().getFirst(), column);
-      case PlanNode.Project node when node.expressions().get(column) instanceof ColumnReference input ->
+      case PlanNode.Project node
+          when node.expressions().get(column) instanceof ColumnReference input ->
           findAddressedScan(node.input(), input.index());
-      case PlanNode.Join node when node.type() == JoinType.PROBE_SEMI || node.type() == JoinType.PROBE_ANTI ->
+      case PlanNode.Join node
+          when node.type() == JoinType.PROBE_SEMI || node.type() == JoinType.PROBE_ANTI ->
           findAddressedScan(node.probe(), node.outputColumns().get(column));
       default -> null;
     };
@@ -109,7 +111,8 @@ record RemovalPlanner(StageContext context, Join join) {
         scan.withColumns(List.of(scan.schema().indexOf(RowAddresses.FILE_KEY))).markAsListing();
     Estimate listingSize =
         new Estimate(
-            (double) listing.splits().fileCount() + context.graph().getTaskCount(taskCount), Map.of());
+            (double) listing.splits().fileCount() + context.graph().getTaskCount(taskCount),
+            Map.of());
     Expression firstRowId =
         factory.createCall("*", task, Expressions.createBigint(RowIds.createId(1, 0)));
     Fragment tasks =
@@ -120,7 +123,8 @@ record RemovalPlanner(StageContext context, Join join) {
                 taskCount,
                 StageTraits.createForInput(List.of(), listingSize.rowCount() * Long.BYTES))
             .addTaskIndex(task)
-            .addProject(List.of(new Assignment(fileKey, fileKey), new Assignment(rowId, firstRowId)))
+            .addProject(
+                List.of(new Assignment(fileKey, fileKey), new Assignment(rowId, firstRowId)))
             .addStep("list the files of each task");
     // A direct broadcast would exempt the scan from scan.tasks.
     Fragment stored = context.graph().shuffleByHash(tasks, List.of(), listingSize);

@@ -2,23 +2,23 @@ package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Random;
+import io.lineal.client.JobRequest;
+import io.lineal.client.JobStatus;
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.file.Path;
-import java.io.IOException;
+import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import io.lineal.testing.tables.LinealWarehouse;
-import io.lineal.client.JobRequest;
-import io.lineal.core.error.ErrorCode;
-import org.junit.jupiter.api.Test;
-import io.lineal.core.error.LinealException;
 import org.junit.jupiter.api.BeforeAll;
-import java.util.ArrayList;
-import io.lineal.client.JobStatus;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Generated scripts of DELETE, UPDATE and MERGE give the rows and errors of the plan that defers no
@@ -121,7 +121,9 @@ class RowChangePlanTest {
             "DELETE FROM t.branch_x WHERE id % 2 = 1",
             Map.of("join.broadcast_threshold", "0", "shuffle.partitions", "9"));
     assertThat(job.stages())
-        .anyMatch(stage -> stage.description().equals("list the files of each task") && stage.rowCount() >= 9);
+        .anyMatch(
+            stage ->
+                stage.description().equals("list the files of each task") && stage.rowCount() >= 9);
     // No stage before the writer emits the URLs, which have 256,000 bytes.
     assertThat(job.stages().subList(0, job.stages().size() - 1))
         .allMatch(stage -> stage.outputBytes() < 20_000);

@@ -41,19 +41,11 @@ class VariantPlanTest {
 
   /** The limits that a variant still exceeds. An entry that is no longer needed fails the test. */
   private static final Map<String, Set<Limit>> EXCEEDED_LIMITS =
-      Map.ofEntries(
-          Map.entry("combined", Set.of(Limit.SHUFFLE_BYTES, Limit.RANDOM_BYTES)),
-          Map.entry("dimension_inner", Set.of(Limit.RANDOM_BYTES)),
-          Map.entry("dimension_left", Set.of(Limit.RANDOM_BYTES)),
-          Map.entry("draw_column", Set.of(Limit.RANDOM_BYTES)),
-          Map.entry("drop_duplicates", Set.of(Limit.SHUFFLE_BYTES, Limit.RANDOM_BYTES)),
-          Map.entry("hot_from_view", Set.of(Limit.RANDOM_BYTES)),
-          Map.entry("json_lines", Set.of(Limit.SHUFFLE_BYTES, Limit.RANDOM_BYTES)),
-          Map.entry("merge", Set.of(Limit.SHUFFLE_BYTES, Limit.RANDOM_BYTES)),
-          Map.entry("nested_map", Set.of(Limit.SHUFFLE_BYTES, Limit.RANDOM_BYTES)),
-          Map.entry("report_only", Set.of(Limit.SHUFFLE_BYTES, Limit.RANDOM_BYTES)),
-          Map.entry("row_number", Set.of(Limit.SHUFFLE_BYTES, Limit.RANDOM_BYTES)),
-          Map.entry("second_output", Set.of(Limit.RANDOM_BYTES)));
+      Map.of(
+          "json_lines",
+          Set.of(Limit.SHUFFLE_BYTES, Limit.RANDOM_BYTES),
+          "merge",
+          Set.of(Limit.RANDOM_BYTES));
 
   /** Relative to the input files. Shuffles on one machine are uncompressed. */
   private static final double MAX_SHUFFLE_RATIO = 1;

@@ -79,7 +79,8 @@ public final class AddressedTable implements ExtendedTable {
           "Table %s lists %d of its %d removed files"
               .formatted(scan.tableName(), files.fileCount(), removedUris.size()));
     }
-    return new ListingTable(scan.withSplits(files.mapFiles(this::addFileKey).withDeleteGroups(Map.of())));
+    return new ListingTable(
+        scan.withSplits(files.mapFiles(this::addFileKey).withDeleteGroups(Map.of())));
   }
 
   @Override

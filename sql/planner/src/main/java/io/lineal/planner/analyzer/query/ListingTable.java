@@ -29,6 +29,10 @@ record ListingTable(TableScan files) implements Catalog.Table {
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     // A file of one byte is listed by one task, and a million such files need no further task.
-    return files.mapFiles(file -> new InputFile(file.uri(), 1, null, file.partitionValues())).withDeletes(null).markAsListing().withSchema(getSchema(), columns, null);
+    return files
+        .mapFiles(file -> new InputFile(file.uri(), 1, null, file.partitionValues()))
+        .withDeletes(null)
+        .markAsListing()
+        .withSchema(getSchema(), columns, null);
   }
 }

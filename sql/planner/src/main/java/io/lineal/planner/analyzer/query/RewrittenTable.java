@@ -109,9 +109,7 @@ public record RewrittenTable(
   private Relation removeRows(Relation rows, QueryContext context) {
     Relation remaining = rows;
     for (RowSet removed : removals) {
-      remaining =
-          removed.removeFrom(
-              remaining, true, context);
+      remaining = removed.removeFrom(remaining, true, context);
     }
     return remaining;
   }

@@ -40,7 +40,9 @@ public record RowSet(SharedRelation words) {
     ExpressionFactory factory = context.factory();
     List<Assignment> assignments = new ArrayList<>();
     ColumnReference index =
-        context.registry().assignColumn(shiftRight(address, RowAddresses.WORD_SHIFT, context), assignments);
+        context
+            .registry()
+            .assignColumn(shiftRight(address, RowAddresses.WORD_SHIFT, context), assignments);
     Expression bitValue = createBit(address, factory);
     ColumnReference bit = context.registry().assignColumn(bitValue, assignments);
     Aggregation bits = createAggregation("bit_or", bit, context);
@@ -76,7 +78,10 @@ public record RowSet(SharedRelation words) {
     return new RowSet(words);
   }
 
-  /** Returns those of {@code rows} whose last column, the address, is not in this set. The hint keeps stored rows in the tasks of their scan; RemovalPlanner divides a large set by file. */
+  /**
+   * Returns those of {@code rows} whose last column, the address, is not in this set. The hint
+   * keeps stored rows in the tasks of their scan; RemovalPlanner divides a large set by file.
+   */
   public Relation removeFrom(Relation rows, boolean isStored, QueryContext context) {
     ExpressionFactory factory = context.factory();
     Relation read = words.createRead(context.registry());
@@ -90,7 +95,9 @@ public record RowSet(SharedRelation words) {
             isStored ? new BroadcastHint(read.plan()) : read.plan(),
             List.of(
                 factory.createCall(
-                    "=", shiftRight(address, RowAddresses.WORD_SHIFT, context), read.getColumns().getFirst()),
+                    "=",
+                    shiftRight(address, RowAddresses.WORD_SHIFT, context),
+                    read.getColumns().getFirst()),
                 factory.createCall("<>", bit, ZERO))));
   }
 

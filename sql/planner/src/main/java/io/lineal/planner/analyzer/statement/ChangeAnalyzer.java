@@ -1,6 +1,5 @@
 package io.lineal.planner.analyzer.statement;
 
-import java.util.stream.IntStream;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.TableTarget;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlJoin;
@@ -250,7 +250,11 @@ public final class ChangeAnalyzer {
    * no clause adds is not read.
    */
   private static Expression selectValue(List<Expression> branches, DataType type) {
-    long valueCount = IntStream.range(0, branches.size() / 2).mapToObj(i -> branches.get(2 * i + 1)).distinct().count();
+    long valueCount =
+        IntStream.range(0, branches.size() / 2)
+            .mapToObj(i -> branches.get(2 * i + 1))
+            .distinct()
+            .count();
     return valueCount == 1 && branches.getLast() instanceof ColumnReference column
         ? column
         : createCase(branches, Expressions.createNull(type));
