@@ -2,7 +2,7 @@ package io.lineal.backup;
 
 import io.lineal.core.table.JobLayout;
 import io.lineal.storage.Uris;
-import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.location.ExportDirectory;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

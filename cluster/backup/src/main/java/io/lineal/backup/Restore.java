@@ -15,7 +15,7 @@ import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogImage;
 import io.lineal.table.catalog.CatalogRegistry;
-import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.location.ExportDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

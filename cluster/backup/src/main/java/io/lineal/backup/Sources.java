@@ -3,7 +3,7 @@ package io.lineal.backup;
 import com.google.common.collect.Maps;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.table.JobLayout;
-import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.location.TableLocations;
 import java.util.Collection;
 import java.util.Comparator;

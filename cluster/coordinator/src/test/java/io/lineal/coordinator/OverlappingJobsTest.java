@@ -5,7 +5,6 @@ import static io.lineal.coordinator.StandaloneWriteSkewTest.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
-import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -21,9 +20,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Which jobs the check for write skew regards as overlapping. */
+/** Neither clocks nor the overlap of jobs decide whether a cycle is found. */
 @Timeout(120)
 class OverlappingJobsTest {
   private static final String COPY_TO_A = "INSERT OVERWRITE a TABLE b";
@@ -82,14 +80,6 @@ class OverlappingJobsTest {
 
   /** The job's id is later than the other job's end, and its leader's clock shows no lead. */
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A job's leader has a fast clock at the submit but not at the commit, as after a failover, or the stores of two tables have different clocks. Within that difference, a job of another leader that has read its target drops its input, changes it by a procedure, or writes a snapshot that expires",
-      effect = "Both commit, although no serial order gives their result (write skew)")
-  @ExpectedToFail(
-      value = "Only the committing leader's clock is compared, and only with one store's",
-      withExceptions = AssertionError.class)
   void jobOfAFormerLeaderWithAFastClockConflicts() {
     Runnable other =
         () -> {
@@ -102,14 +92,6 @@ class OverlappingJobsTest {
 
   /** Each job adds 7 unless the next table has it, so every serial order leaves at most two. */
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "While a job runs, a second job writes its input. After that one's end, a third job reads the first one's target and writes the second one's input",
-      effect = "All three commit, although no serial order gives their result (write skew)")
-  @ExpectedToFail(
-      value = "The check follows only overlapping jobs, so that a long job can commit",
-      withExceptions = AssertionError.class)
   void cycleThroughSuccessiveJobsConflicts() {
     String sql = "INSERT INTO %s SELECT 7 WHERE NOT EXISTS (SELECT 1 FROM %s WHERE id %% 10 = 7)";
     Runnable others =

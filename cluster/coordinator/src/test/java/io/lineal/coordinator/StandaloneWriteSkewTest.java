@@ -204,7 +204,7 @@ class StandaloneWriteSkewTest {
   }
 
   @Test
-  void feedbackThroughSuccessiveRunsIsNoConflict() throws Exception {
+  void feedbackThroughSuccessiveRunsConflictsOnlyInACycle() throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
       runScript(fixture, "CREATE TABLE c AS SELECT 5L id");
       Runnable others =
@@ -213,7 +213,10 @@ class StandaloneWriteSkewTest {
             runScript(fixture, "INSERT INTO c TABLE a");
           };
 
-      assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo("SUCCEEDED");
+      assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo("COMMIT_CONFLICT");
+
+      Runnable upstream = () -> runScript(fixture, "INSERT INTO c TABLE a");
+      assertThat(runAround(fixture, COPY_TO_A, upstream)).isEqualTo("SUCCEEDED");
     }
   }
 

@@ -8,7 +8,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Standalone runs, which share no leader, read and replace each other's views. */
 @Timeout(120)
@@ -168,14 +166,6 @@ class ViewWriteSkewTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A job replaces a REST view whose location it cannot write, as with vended credentials, and an overlapping job of another leader or standalone run has read that view and then writes the first job's input",
-      effect = "Both commit, although no serial order gives their result (write skew)")
-  @ExpectedToFail(
-      value = "Nothing leads from the view to its writer",
-      withExceptions = AssertionError.class)
   void writerOfAViewWithAnInaccessibleLocationIsFound() throws Exception {
     try (TransactionFixture fixture = createFixture(CatalogKind.REST, "denied")) {
       Runnable writer =

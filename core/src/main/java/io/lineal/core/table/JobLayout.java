@@ -78,7 +78,7 @@ public final class JobLayout {
     return tableLocation + "/metadata/_lineal-committing";
   }
 
-  /** Has the announcements of the committed transactions, which outlive their snapshots. */
+  /** Has the announcements of the table's readers and committed writers. */
   public static String getAnnouncementArchive(String tableLocation) {
     return tableLocation + "/metadata/_lineal-committed";
   }
@@ -86,6 +86,11 @@ public final class JobLayout {
   /** Has the announcements of the jobs that have read other data, and replace or drop the view. */
   public static String getViewAnnouncementRoot(String parentUri, String viewUuid) {
     return parentUri + "/_lineal-views/" + viewUuid;
+  }
+
+  /** Has the announcements of the jobs that have read the table, and replace or drop the view. */
+  public static String getViewAnnouncementCopy(String tableLocation, String viewUuid) {
+    return getAnnouncementArchive(tableLocation) + "/view-" + viewUuid;
   }
 
   public static String getViewTransactionDirectory(

@@ -43,9 +43,4 @@ public record TableRead(
         && TableUris.getIdentifier(catalogUrl)
             .equalsIgnoreCase(TableUris.getIdentifier(target.getAddress()));
   }
-
-  /** Returns whether the reader's own commit to {@code target} fails after any change. */
-  public boolean isValidatedBy(TableTarget target) {
-    return location.equals(target.location()) && target.mode() != TableTarget.WriteMode.ALTER;
-  }
 }

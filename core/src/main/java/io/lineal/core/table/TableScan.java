@@ -62,11 +62,20 @@ public record TableScan(
   /** A branch name can have any other character. */
   private static final String BRANCH_SEPARATOR = "\0";
 
-  /** The options of a metadata table's scan: the table's directory, UUID and sequence number. */
+  /** The option of a metadata table's scan: the table's directory. */
   private static final String TABLE_LOCATION = "table_location";
 
-  public static final String TABLE_UUID = "table_uuid";
-  public static final String SEQUENCE_NUMBER = "sequence_number";
+  /** The options of an Iceberg scan that place it among the table's commits; see {@link #withVersion}. */
+  private static final String TABLE_UUID = "table_uuid";
+
+  private static final String SEQUENCE_NUMBER = "sequence_number";
+  private static final String METADATA_TRANSACTIONS = "metadata_transactions";
+
+  /** Precedes a staging table's URI in an option of a scan of files: its last published number. */
+  public static final String EXPORT_PREFIX = "export.";
+
+  /** Likewise, if the scan also reads the partitions below that table's directory. */
+  public static final String NESTED_EXPORTS_PREFIX = "nested_exports.";
 
   /** An Iceberg scan's option, absent for a directory: the table's URL in its REST catalog. */
   public static final String CATALOG_URL = "catalog_url";
@@ -258,12 +267,73 @@ public record TableScan(
         : addOption(BRANCHES, String.join(BRANCH_SEPARATOR, branches));
   }
 
-  public TableScan markAsMetadata(TableRead read, @Nullable String uuid, long sequenceNumber) {
-    TableScan scan =
-        withBranches(read.branches())
-            .addOption(TABLE_LOCATION, read.location())
-            .addOption(TABLE_UUID, String.valueOf(uuid))
-            .addOption(SEQUENCE_NUMBER, Long.toString(sequenceNumber));
+  /**
+   * @param metadataTransactions the ids of the table's last transactions that have added no
+   *     snapshot; null if Lineal has never committed to the table
+   */
+  public TableScan withVersion(
+      @Nullable String uuid, long sequenceNumber, @Nullable List<String> metadataTransactions) {
+    Map<String, String> newOptions = new TreeMap<>(options);
+    newOptions.put(SEQUENCE_NUMBER, Long.toString(sequenceNumber));
+    if (uuid != null) {
+      newOptions.put(TABLE_UUID, uuid);
+    }
+    if (metadataTransactions != null) {
+      newOptions.put(METADATA_TRANSACTIONS, String.join(",", metadataTransactions));
+    }
+    return withOptions(newOptions);
+  }
+
+  public @Nullable String findTableUuid() {
+    return options.get(TABLE_UUID);
+  }
+
+  /** Returns null for most scans of releases up to 0.4.1. */
+  public @Nullable Long findSequenceNumber() {
+    String text = options.get(SEQUENCE_NUMBER);
+    return text == null ? null : Long.valueOf(text);
+  }
+
+  public @Nullable List<String> findMetadataTransactions() {
+    String text = options.get(METADATA_TRANSACTIONS);
+    return text == null ? null : text.isEmpty() ? List.of() : List.of(text.split(",", -1));
+  }
+
+  /**
+   * Returns a scan without files for each Iceberg table whose commits can change this scan's rows.
+   * For plain files those are the staging tables of the exports to their directories.
+   */
+  public Stream<TableScan> streamReads() {
+    if (hasRead()) {
+      return Stream.of(removeFiles());
+    }
+    return options.keySet().stream()
+        .filter(key -> key.startsWith(EXPORT_PREFIX))
+        .map(
+            key -> {
+              String stagingUri = key.substring(EXPORT_PREFIX.length());
+              TableScan read = describeExportRead(stagingUri, Long.parseLong(options.get(key)));
+              return options.containsKey(NESTED_EXPORTS_PREFIX + stagingUri)
+                  ? read.addOption(NESTED_EXPORTS_PREFIX, "true")
+                  : read;
+            });
+  }
+
+  /** Returns a scan that each export after number {@code publishedNumber} changes. */
+  public TableScan describeExportRead(String stagingUri, long publishedNumber) {
+    return removeFiles()
+        .withOptions(Map.of())
+        .markAsMetadata(new TableRead(stagingUri, null, TableRead.ALL_BRANCHES, true))
+        .withVersion(null, publishedNumber, publishedNumber == 0 ? null : List.of());
+  }
+
+  /** Requires a scan of {@link #streamReads}. */
+  public boolean readsNestedExports() {
+    return options.containsKey(NESTED_EXPORTS_PREFIX);
+  }
+
+  public TableScan markAsMetadata(TableRead read) {
+    TableScan scan = withBranches(read.branches()).addOption(TABLE_LOCATION, read.location());
     return read.catalogUrl() == null ? scan : scan.addOption(CATALOG_URL, read.catalogUrl());
   }
 
@@ -273,12 +343,12 @@ public record TableScan(
   }
 
   /** Returns whether a commit to an Iceberg table can change the job's result through this scan. */
-  public boolean hasRead() {
+  private boolean hasRead() {
     return options.containsKey(TABLE_LOCATION)
         || (!fieldIds.isEmpty() && !isCopy() && !"".equals(options.get(BRANCHES)));
   }
 
-  /** Requires {@link #hasRead}. */
+  /** Requires a scan of {@link #streamReads}. */
   public TableRead getRead() {
     String branches = options.getOrDefault(BRANCHES, BranchWrite.MAIN.name());
     return new TableRead(

@@ -12,7 +12,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.StoreMetrics;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.FileStore;
-import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.export.ExportPublisher;
 import io.lineal.table.export.ReplaceableFiles;
 import io.lineal.table.maintenance.JobCleaner;
@@ -167,7 +167,8 @@ class LateExportTest {
 
   @Test
   @KnownIssue(
-      category = KnownIssue.Category.LOST_DATA,
+      category = KnownIssue.Category.PROTOCOL_LIMIT,
+      spark = "Its overwrite also deletes a file that arrives before its deletion",
       trigger =
           "Another tool writes a file to a local directory during the [late publication](exports.md#publication) of an overwrite, between its last listing and the exchange",
       effect = "The file is deleted, as if it had preceded the export")

@@ -52,10 +52,11 @@ class RestExpiryTest {
 
   @Test
   @KnownIssue(
-      category = KnownIssue.Category.LOST_DATA,
+      category = KnownIssue.Category.PROTOCOL_LIMIT,
+      spark = "The same, because a request cannot require that no reference is new",
       trigger =
           "Another engine tags an expiring snapshot just before the request of an expiry reaches a REST catalog, and Lineal cannot read the preceding versions in the table's metadata log",
-      effect = "The catalog removes the tag, and its files are deleted, as with Spark's expiry")
+      effect = "The catalog removes the tag, and its files are deleted")
   @ExpectedToFail(
       value =
           "The protocol cannot require that a table has no further reference, and this catalog writes no files",

@@ -47,6 +47,12 @@ public interface LoadedTable {
   /** Throws COMMIT_CONFLICT unless {@code update} can follow this version. Writes nothing. */
   void checkConflicts(TransactionRecord record, TableUpdate update);
 
+  /**
+   * Throws COMMIT_CONFLICT if a commit of this version has closed a cycle through {@code record}
+   * since {@link TableCatalog#checkWriteSkew}. Never waits for another transaction.
+   */
+  default void recheckWriteSkew(TransactionRecord record) {}
+
   /** Starts the reads of the next {@link #stageUpdate}. */
   default void prefetchFiles(TransactionRecord record, TableUpdate update) {}
 

@@ -108,6 +108,7 @@ final class Preparer {
       List<Marker> markers = otherMarkers.resolveMarkers(record, update.target(), table);
       if (markers != null) {
         table.checkConflicts(record, update);
+        table.recheckWriteSkew(record);
         Marker marker = record.createMarker(Marker.State.PREPARED, table.findUuid(), null);
         // With two PREPARED markers in a table, each transaction would wait for the other.
         if (!table.exists()

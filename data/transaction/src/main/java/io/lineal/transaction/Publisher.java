@@ -119,6 +119,9 @@ final class Publisher {
           }
           List<Marker> markers = otherMarkers.resolveMarkers(record, target, table);
           if (markers != null) {
+            if (!isForced && !record.hasSeveralTables()) {
+              table.recheckWriteSkew(record);
+            }
             return lastStagedByTableName.compute(
                 target.name(),
                 (_, previous) ->

@@ -28,8 +28,8 @@ public interface TableCatalog {
   boolean sendTogether(List<StagedUpdate> updates);
 
   /**
-   * Throws if the stored, undecided {@code record} and a transaction of any other process have each
-   * missed the other's write.
+   * Throws if the stored, undecided {@code record} would close a cycle of dependencies with the
+   * transactions of any process.
    *
    * @param handleId differs between the processes that work on the transaction
    */

@@ -11,8 +11,8 @@ import java.io.UncheckedIOException;
 final class TransactionCodec {
   private static final int FORMAT_VERSION = 1;
 
-  /** Adds the running jobs and the views. */
-  private static final int RECORD_VERSION = 2;
+  /** Version 2 adds the running jobs and the views, and version 3 the views' addresses. */
+  private static final int RECORD_VERSION = 3;
 
   private TransactionCodec() {}
 
@@ -28,8 +28,8 @@ final class TransactionCodec {
 
   static <T> T decodeValue(String uri, byte[] content, Class<T> type) {
     byte[] json = JsonEnvelope.unwrapValue(FORMAT_VERSION, content);
-    if (json == null && type == TransactionRecord.class) {
-      json = JsonEnvelope.unwrapValue(RECORD_VERSION, content);
+    for (int version = RECORD_VERSION; json == null && type == TransactionRecord.class && version > FORMAT_VERSION; version--) {
+      json = JsonEnvelope.unwrapValue(version, content);
     }
     if (json == null) {
       throw new LinealException(

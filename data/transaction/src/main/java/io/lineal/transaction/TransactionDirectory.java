@@ -79,15 +79,6 @@ public final class TransactionDirectory {
         .findFirst();
   }
 
-  /** Stores how far the leader's clock is ahead of the store's, at most. The first value stays. */
-  public void claimClockLead(long leadMillis) {
-    var _ = claimObject("clock", leadMillis, Long.class);
-  }
-
-  public long readClockLeadMillis() {
-    return Objects.requireNonNullElse(readObject("clock", Long.class), 0L);
-  }
-
   /** Prevents the commit while the files are deleted. Returns false if it is too late. */
   public boolean tryClose() {
     return Objects.requireNonNullElseGet(findDecision(), () -> claimDecision(Decision.CLOSE))
@@ -115,7 +106,7 @@ public final class TransactionDirectory {
       if ((record == null || !record.hasSeveralTables())
           && (findDecision() != Decision.COMMIT
               || claimHandover(Handover.WITHDRAWN) == Handover.WITHDRAWN)) {
-        for (String name : List.of("clock", "record", "decision", "handover", "outcome")) {
+        for (String name : List.of("record", "decision", "handover", "outcome")) {
           store.deleteObjects(List.of(getObjectUri(name)));
         }
       }

@@ -1,17 +1,16 @@
 package io.lineal.transaction;
 
+import org.jspecify.annotations.Nullable;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.ViewAccess;
-import io.lineal.core.table.ViewWrite;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.transaction.TransactionDirectory.Decision;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -33,15 +32,18 @@ public final class ViewTransaction {
   private final List<String> announcementRoots;
   private final String handleId = UUID.randomUUID().toString();
 
+  /** The one of {@code announcementRoots} that has the transaction's directory. */
+  private volatile @Nullable String rootUri;
+
   public ViewTransaction(
       TransactionContext context, JobIdentity job, List<TableScan> scans, ViewAccess views) {
     this.context = context;
     this.store = context.store();
     this.job = job;
-    this.scans = scans.stream().filter(TableScan::hasRead).map(TableScan::removeFiles).toList();
+    this.scans = scans.stream().flatMap(TableScan::streamReads).toList();
     this.views = views;
     this.announcementRoots =
-        views.writes().stream().map(ViewWrite::announcementRoot).filter(Objects::nonNull).toList();
+        views.writes().stream().flatMap(write -> write.listAnnouncementRoots(scans).stream()).toList();
   }
 
   /**
@@ -55,6 +57,9 @@ public final class ViewTransaction {
     if (views.writes().isEmpty() || (scans.isEmpty() && views.reads().isEmpty())) {
       changes.run();
       return;
+    }
+    if (rootUri == null) {
+      rootUri = announcementRoots.stream().filter(this::tryClaimRoot).findFirst().orElse(null);
     }
     int attempt = 0;
     while (hasEnded(attempt)) {
@@ -83,6 +88,21 @@ public final class ViewTransaction {
     writeOutcome(attempt);
   }
 
+  /** Returns false if the job cannot write {@code root}. */
+  private boolean tryClaimRoot(String root) {
+    return tryStoreRecord(createRecord(JobLayout.getViewTransactionDirectory(root, job.jobId(), 0)));
+  }
+
+  /** The redaction of a job does not find this record, so it must have no literal. */
+  private boolean tryStoreRecord(TransactionRecord record) {
+    return tryRequests(
+        record.getUri(),
+        directory -> {
+          var _ = directory.claimRecord(record.removePredicates());
+          return true;
+        });
+  }
+
   private boolean hasEnded(int attempt) {
     return tryRequests(getUri(attempt), directory -> directory.findOutcome() != null);
   }
@@ -90,14 +110,7 @@ public final class ViewTransaction {
   private void decideTransaction(int attempt) {
     String uri = getUri(attempt);
     TransactionRecord record = createRecord(uri);
-    // The redaction of a job does not find this record, so it must have no literal.
-    boolean isStored =
-        tryRequests(
-            uri,
-            directory -> {
-              var _ = directory.claimRecord(record.removePredicates());
-              return true;
-            });
+    boolean isStored = tryStoreRecord(record);
     try {
       context.catalog().checkWriteSkew(context, record, attempt + "-" + handleId);
     } catch (LinealException e) {
@@ -143,7 +156,7 @@ public final class ViewTransaction {
     for (String root : announcementRoots) {
       deleteFiles(root, job.jobId());
     }
-    for (int attempt = lastAttempt; attempt >= 0 && !announcementRoots.isEmpty(); attempt--) {
+    for (int attempt = lastAttempt; attempt >= 0 && rootUri != null; attempt--) {
       deleteFiles(getUri(attempt), "");
     }
   }
@@ -164,9 +177,8 @@ public final class ViewTransaction {
   }
 
   private String getUri(int attempt) {
-    return announcementRoots.isEmpty()
-        ? ""
-        : JobLayout.getViewTransactionDirectory(announcementRoots.getFirst(), job.jobId(), attempt);
+    String root = rootUri;
+    return root == null ? "" : JobLayout.getViewTransactionDirectory(root, job.jobId(), attempt);
   }
 
   /**
@@ -174,7 +186,7 @@ public final class ViewTransaction {
    */
   private boolean tryRequests(String uri, Predicate<TransactionDirectory> requests) {
     try {
-      return !announcementRoots.isEmpty() && requests.test(new TransactionDirectory(store, uri));
+      return !uri.isEmpty() && requests.test(new TransactionDirectory(store, uri));
     } catch (LinealException e) {
       if (TransactionErrors.isOutage(e)) {
         throw e;

@@ -19,10 +19,15 @@ public @interface KnownIssue {
 
   String effect();
 
+  /** What Spark with Iceberg does. Only a {@code PROTOCOL_LIMIT} has it. */
+  String spark() default "";
+
   /** The sections of the page. The README repeats the first two. */
   enum Category {
     LOST_DATA,
     WRONG_RESULT,
+    /** Another writer acts within one request, and no precondition can express that. */
+    PROTOCOL_LIMIT,
     FAILURE,
     SLOW_RECOVERY,
     STRAY_FILES

@@ -106,22 +106,26 @@ class KnownIssuesTest {
   }
 
   private static String formatSection(Category category) {
+    boolean hasSpark = category == Category.PROTOCOL_LIMIT;
     String rows =
         streamIssues()
             .filter(issue -> Category.valueOf(issue.getAttribute(ISSUE, "category")) == category)
             .map(
                 issue ->
-                    "| %s | %s | `%s` |\n"
+                    "| %s | %s |%s `%s` |\n"
                         .formatted(
                             issue.getAttribute(ISSUE, "trigger"),
                             issue.getAttribute(ISSUE, "effect"),
+                            hasSpark ? " " + issue.getAttribute(ISSUE, "spark") + " |" : "",
                             issue.className()))
             .collect(Collectors.joining());
     return rows.isEmpty()
         ? ""
         : "\n## "
             + getTitle(category)
-            + "\n\n| Trigger | Effect | Test |\n| --- | --- | --- |\n"
+            + (hasSpark
+                ? "\n\nThese lose data or give a wrong result when another writer acts within one request. No precondition of the protocol can express that.\n\n| Trigger | Effect | Spark with Iceberg | Test |\n| --- | --- | --- | --- |\n"
+                : "\n\n| Trigger | Effect | Test |\n| --- | --- | --- |\n")
             + rows;
   }
 
@@ -129,6 +133,7 @@ class KnownIssuesTest {
     return switch (category) {
       case LOST_DATA -> "Lost data";
       case WRONG_RESULT -> "Wrong results";
+      case PROTOCOL_LIMIT -> "Limits of the protocols";
       case FAILURE -> "Failures and outages";
       case SLOW_RECOVERY -> "Slow recovery, in the timed model";
       case STRAY_FILES -> "Invisible files stay over 10 minutes";

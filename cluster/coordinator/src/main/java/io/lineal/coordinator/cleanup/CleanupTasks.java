@@ -25,7 +25,7 @@ import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.TableCredentials;
-import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.export.ExportPublisher;
 import io.lineal.table.export.NestedExports;
 import io.lineal.table.export.ReplaceableFiles;

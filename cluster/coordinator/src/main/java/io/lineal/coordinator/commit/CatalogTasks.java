@@ -52,7 +52,6 @@ record CatalogTasks(
     CommitTimeouts timeouts,
     CatalogProgress progress,
     Runnable leadershipCheck,
-    Runnable writeSkewCheck,
     ViewTransactions.Runner viewTransaction,
     boolean isFirstAttempt) {
   private static final long RESULT_BUFFER_BYTES = 1 << 20;
@@ -66,7 +65,6 @@ record CatalogTasks(
       if (!isFirstAttempt) {
         checkNotUndone(jobStore, command);
       }
-      writeSkewCheck.run();
       List<LinealException> exportFailures = new ArrayList<>();
       Map<String, DeletedFiles> deletions =
           update.exportUris().isEmpty() && update.expiredTableNames().isEmpty()

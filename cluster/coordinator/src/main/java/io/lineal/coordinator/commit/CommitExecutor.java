@@ -112,14 +112,6 @@ public final class CommitExecutor {
                 "Job %s has ended, or has repeated this catalog update".formatted(jobId));
           }
         };
-    Runnable writeSkewCheck =
-        () -> {
-          // The previous leader of an inherited job may have applied its changes.
-          if (isOwnJob) {
-            transactionTasks.admitViewWrites(
-                update.job(), () -> catalogRequestIdsByJobId.containsKey(jobId));
-          }
-        };
     CatalogTasks catalogTasks =
         new CatalogTasks(
             context.store(),
@@ -128,7 +120,6 @@ public final class CommitExecutor {
             timeouts,
             catalogProgress,
             ownershipCheck,
-            writeSkewCheck,
             viewTransactions.createRunner(update, isFirstAttempt),
             isFirstAttempt);
     executeCommitTask(

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.commit;
 
+import io.lineal.core.table.ViewAccess;
 import com.google.common.base.Suppliers;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.history.RestoredJobs;
@@ -40,7 +41,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -60,7 +60,6 @@ public final class TransactionTasks {
   /** Only the event thread may call it. */
   private final Supplier<ConcurrentJobs> runningJobs;
 
-  private final WriteSkewGuard writeSkewGuard = new WriteSkewGuard();
   private final NameClaims nameClaims = new NameClaims();
   private final Map<String, OpenTransaction> transactionsByJobId = new ConcurrentHashMap<>();
 
@@ -103,19 +102,9 @@ public final class TransactionTasks {
     OpenTransaction open = transactionsByJobId.remove(jobId);
     if (open != null) {
       open.owner().markEnded();
-      writeSkewGuard.endTransaction(jobId, List.of());
     }
-    writeSkewGuard.endJob(jobId);
     nameClaims.removeJob(jobId);
     timeouts.removeJob(jobId);
-  }
-
-  /** Throws if the job's changes of views would be write skew. */
-  void admitViewWrites(JobSubmission job, BooleanSupplier isRunning) {
-    writeSkewGuard.admitViewWrites(getJobStore(job), job);
-    if (!isRunning.getAsBoolean()) {
-      writeSkewGuard.endJob(job.jobId());
-    }
   }
 
   Event publishIntent(Command.PublishIntent command) {
@@ -214,10 +203,8 @@ public final class TransactionTasks {
     }
     checkCatalogChanges(command);
     List<TableScan> scans = PlanScans.listScans(job.plan());
-    writeSkewGuard.admitTransaction(getJobStore(job), command, scans);
     if (!transactionsByJobId.containsKey(job.jobId())) {
       // A stop has overtaken this step, and other jobs must not wait for it.
-      writeSkewGuard.endTransaction(job.jobId(), List.of());
       nameClaims.removeJob(job.jobId());
     }
     for (TableUpdate update : command.updates()) {
@@ -238,7 +225,14 @@ public final class TransactionTasks {
         scans,
         command.earlierCommits(),
         jobs,
-        WriteSkewGuard.selectViews(command));
+        selectViews(command));
+  }
+
+  /** The job's last transaction is also checked for its writes of views, to refuse it early. */
+  private static ViewAccess selectViews(Command.RunTransaction command) {
+    ViewAccess views = command.job().plan().views();
+    boolean isLast = command.index() == command.job().listTransactionUris().size() - 1;
+    return isLast ? views : views.removeWrites();
   }
 
   private void checkCatalogChanges(Command.RunTransaction command) {
@@ -281,7 +275,6 @@ public final class TransactionTasks {
     long requestId = command.requestId();
     return switch (result) {
       case StepResult.Committed(List<TableCommit> commits) -> {
-        writeSkewGuard.endTransaction(jobId, commits);
         if (context.isAbandonedRun() && !isSingleUpdate(command, commits)) {
           context.recoveredTransactionUris().add(command.getUri());
         }

@@ -1,5 +1,9 @@
 package io.lineal.coordinator.commit;
 
+import java.util.Objects;
+import io.lineal.core.table.ViewWrite;
+import io.lineal.core.table.ViewAccess;
+import io.lineal.core.table.CatalogUpdate;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.term.LeaderContext;
 import io.lineal.coordinator.term.OwnerLiveness;
@@ -54,7 +58,19 @@ public final class ViewTransactions {
             new VolumeGuard(context.store()).guardVolumes(job.plan().volumes()), isOwnerAlive),
         JobIdentities.identifyJob(job, context.layout().rootUri()),
         PlanScans.listScans(job.plan()),
-        job.plan().views());
+        new ViewAccess(
+            job.plan().views().reads(),
+            job.plan().views().writes().stream().map(write -> addAddress(write, job)).toList()));
+  }
+
+  private static ViewWrite addAddress(ViewWrite write, JobSubmission job) {
+    CatalogUpdate update = Objects.requireNonNull(job.plan().catalogUpdate());
+    return update.changes().stream()
+        .flatMap(change -> Stream.ofNullable(ViewChange.findChange(change)))
+        .filter(change -> write.base().equals(change.base()))
+        .findFirst()
+        .map(change -> write.withAddress(new ViewWrite.Address(Objects.requireNonNull(update.warehouse()), change.identifier())))
+        .orElse(write);
   }
 
   private static boolean hasAppliedChange(Command.UpdateCatalog command, CatalogClient client) {

@@ -19,7 +19,7 @@ import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.commit.IcebergCatalog;
-import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.transaction.LoadedTable;
 import io.lineal.transaction.Outcome;

@@ -1,5 +1,7 @@
 package io.lineal.table.commit;
 
+import io.lineal.storage.OptionalAccess;
+import io.lineal.table.conflict.Announcements;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.ExportFormat;
@@ -12,8 +14,7 @@ import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.conflict.WriteSkewCheck;
-import io.lineal.table.conflict.WriterGraph;
-import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.export.ExportPaths;
 import io.lineal.table.export.NestedExports;
 import io.lineal.table.export.ReplaceableFiles;
@@ -78,10 +79,10 @@ public final class IcebergCatalog implements TableCatalog {
   @Override
   public void checkWriteSkew(
       TransactionContext context, TransactionRecord record, String handleId) {
-    WriteSkewCheck check = new WriteSkewCheck(context, record, handleId);
-    if (!check.isNeeded()) {
+    if (!Announcements.isAnnounced(record)) {
       return;
     }
+    WriteSkewCheck check = new WriteSkewCheck(context, record, handleId);
     Duration timeout = checksByHandleId.containsKey(handleId) ? Duration.ZERO : CHECK_TIMEOUT;
     BackgroundRequest<Boolean> request =
         checksByHandleId.computeIfAbsent(
@@ -134,7 +135,7 @@ public final class IcebergCatalog implements TableCatalog {
     }
     if (new TransactionDirectory(store, transactionUri).findOutcome() == null) {
       // A blocked transaction stays pending.
-      var _ = WriterGraph.tryRead(true, transaction::finish);
+      var _ = OptionalAccess.tryRead(transaction::finish);
     } else {
       context.recoveryListener().accept(transactionUri);
     }

@@ -1,5 +1,6 @@
 package io.lineal.table.commit;
 
+import io.lineal.table.conflict.WriteSkewCheck;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -17,8 +18,8 @@ import io.lineal.table.catalog.ExpiryIntents;
 import io.lineal.table.catalog.PendingCreations;
 import io.lineal.table.catalog.TableCreation;
 import io.lineal.table.conflict.ConflictChecker;
-import io.lineal.table.conflict.InputWriters;
 import io.lineal.table.export.ExportPaths;
+import io.lineal.table.conflict.Announcements;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.TableChanges;
@@ -179,6 +180,13 @@ final class IcebergVersion implements LoadedTable {
   }
 
   @Override
+  public void recheckWriteSkew(TransactionRecord record) {
+    if (base != null) {
+      WriteSkewCheck.recheckTransaction(store, record, target, base);
+    }
+  }
+
+  @Override
   public void prefetchFiles(TransactionRecord record, TableUpdate update) {
     if (!(update instanceof TableUpdate.DataChange change)
         || change.files().manifests().isEmpty()) {
@@ -273,10 +281,14 @@ final class IcebergVersion implements LoadedTable {
     Marker marker =
         record.createMarker(Marker.State.PUBLISHED, change.table().uuid(), change.commit());
     List<Marker> markers = Stream.concat(otherMarkers.stream(), Stream.of(marker)).toList();
+    TableMetadata updated =
+        !change.commit().addsSnapshot() && Announcements.isAnnounced(record)
+            ? MarkerProperties.addMetadataTransaction(change.table(), record.getId())
+            : change.table();
     return new StagedVersion(
         catalog,
         base,
-        MarkerProperties.replaceMarkers(change.table(), markers),
+        MarkerProperties.replaceMarkers(updated, markers),
         marker,
         files,
         state,
@@ -350,8 +362,8 @@ final class IcebergVersion implements LoadedTable {
   }
 
   private Map<String, String> createSummary(TransactionRecord record) {
-    Map<String, String> summary = new HashMap<>(InputWriters.describeReads(record, target));
-    summary.putAll(MarkerProperties.createSummary(record));
+    Map<String, String> summary = new HashMap<>(MarkerProperties.createSummary(record));
+    summary.putAll(Announcements.createSummary(record, target));
     return summary;
   }
 

@@ -1,8 +1,10 @@
 package io.lineal.table.conflict;
 
-import com.google.common.base.Suppliers;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
+import com.google.common.collect.Sets;
+import io.lineal.core.table.TableUpdate;
+import io.lineal.transaction.TransactionRecord;
 import io.lineal.core.file.DeleteFile;
 import io.lineal.core.file.FileDeletes;
 import io.lineal.core.file.FileList;
@@ -10,12 +12,9 @@ import io.lineal.core.file.InputFile;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.TableBase;
-import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.CatalogRegistry;
-import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.TableChanges;
@@ -24,19 +23,13 @@ import io.lineal.table.scan.IcebergTable;
 import io.lineal.table.scan.PinnedSnapshot;
 import io.lineal.table.write.CommitRequest;
 import io.lineal.table.write.SnapshotWriter;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
@@ -83,7 +76,7 @@ public final class ReadValidator {
   private final @Nullable Snapshot readSnapshot;
   private final @Nullable Snapshot latestSnapshot;
 
-  private ReadValidator(
+  ReadValidator(
       Store store,
       TableMetadata table,
       @Nullable Snapshot readSnapshot,
@@ -128,108 +121,8 @@ public final class ReadValidator {
                         && (scan.isCopy() || validator.hasSameFiles(scan)));
   }
 
-  /**
-   * Throws COMMIT_CONFLICT if {@code scans} have missed one of the {@code commits} of another job,
-   * which has itself missed the writes to {@code targets}.
-   */
-  public static void checkInput(
-      Store store,
-      List<TableTarget> targets,
-      List<TableScan> scans,
-      String writerJobId,
-      TableTarget input,
-      List<TableCommit> commits) {
-    if (hasMissedCommit(store, scans, input, commits)) {
-      throw createSkewConflict(targets, writerJobId, input);
-    }
-  }
-
-  static LinealException createSkewConflict(
-      List<TableTarget> targets, String writerJobId, TableTarget input) {
-    return createSkewConflict(targets, writerJobId, "table " + input.name());
-  }
-
-  /** {@code targets} is empty for a job that changes only views. */
-  public static LinealException createSkewConflict(
-      List<TableTarget> targets, String writerJobId, String inputDescription) {
-    return new LinealException(
-        ErrorCode.COMMIT_CONFLICT,
-        "Cannot commit to %s: job %s has changed %s since this job read it, and its result depends on their earlier rows"
-            .formatted(
-                targets.isEmpty()
-                    ? "the views"
-                    : "the tables " + targets.stream().map(TableTarget::name).toList(),
-                writerJobId,
-                inputDescription));
-  }
-
-  static boolean hasMissedCommit(
-      Store store, List<TableScan> scans, TableTarget input, List<TableCommit> commits) {
-    return commits.stream()
-        .anyMatch(commit -> commit.isTo(input) && hasMissedCommit(store, input, commit, scans));
-  }
-
-  /**
-   * Returns whether one of {@code scans} would have read other files after another job's {@code
-   * commit} to {@code input}, unless that table has snapshot isolation.
-   */
-  private static boolean hasMissedCommit(
-      Store store, TableTarget input, TableCommit commit, List<TableScan> scans) {
-    List<TableScan> changedScans = scans.stream().filter(scan -> scan.isChangedBy(input)).toList();
-    TableMetadata table = CatalogRegistry.openTable(store, input).loadMetadata();
-    if (table != null && hasSnapshotIsolation(table)) {
-      return false;
-    }
-    return changedScans.stream()
-        .anyMatch(
-            scan ->
-                table == null
-                    || scan.getRead().isRenamedBy(input)
-                    || (Objects.equals(table.uuid(), commit.tableUuid())
-                        ? precedesCommit(store, table, input, commit, scan)
-                        : !hasReadTable(scan, table)));
-  }
-
-  /** Returns whether {@code scan} is known to have read no earlier table with the same name. */
-  private static boolean hasReadTable(TableScan scan, TableMetadata table) {
-    return scan.snapshotId() == null
-        ? String.valueOf(table.uuid()).equals(scan.options().get(TableScan.TABLE_UUID))
-        : table.snapshot(scan.snapshotId()) != null;
-  }
-
-  /** Returns -1 if {@code table} does not have the version that {@code scan} has read. */
-  static long findSequenceNumber(TableScan scan, TableMetadata table) {
-    if (!hasReadTable(scan, table)) {
-      return -1;
-    }
-    return scan.snapshotId() == null
-        ? Long.parseLong(Objects.requireNonNull(scan.options().get(TableScan.SEQUENCE_NUMBER)))
-        : table.snapshot(scan.snapshotId()).sequenceNumber();
-  }
-
-  private static boolean precedesCommit(
-      Store store, TableMetadata table, TableTarget input, TableCommit commit, TableScan scan) {
-    // A rollback takes no sequence number, so it has that of the snapshot which it replaces.
-    long firstLaterNumber = commit.sequenceNumber() + (commit.addsSnapshot() ? 0 : 1);
-    if (findSequenceNumber(scan, table) >= firstLaterNumber) {
-      return false;
-    }
-    Snapshot read = scan.snapshotId() == null ? null : table.snapshot(scan.snapshotId());
-    return !isComparable(scan, input)
-        || scan.getRead().branches().stream()
-            .flatMap(branch -> Stream.ofNullable(commit.getChangedRefs().get(branch)))
-            .anyMatch(
-                writtenId -> {
-                  Snapshot written = table.snapshot(writtenId);
-                  // An expired snapshot can no longer be compared.
-                  return written == null
-                      || (read == null && scan.snapshotId() != null)
-                      || !new ReadValidator(store, table, read, written).hasSameFiles(scan);
-                });
-  }
-
   /** Returns whether equal files show that the commit to {@code target} leaves the result alone. */
-  private static boolean isComparable(TableScan scan, TableTarget target) {
+  static boolean isComparable(TableScan scan, TableTarget target) {
     DefinitionChange change = target.change();
     return !scan.getRead().readsMetadata()
         && !scan.getRead().isRenamedBy(target)
@@ -238,66 +131,54 @@ public final class ReadValidator {
   }
 
   /**
-   * Stages {@code request} without committing it, and returns whether a scan of its table would
-   * read other files afterwards. The job's cleanup deletes the staged files, as after a lost race.
+   * Returns the table at {@code location} after the commit of {@code record}, without publishing it.
+   * The job's cleanup deletes the staged files, as after a lost race.
    */
-  public static Predicate<TableScan> previewCommit(Store store, CommitRequest request) {
-    TableTarget target = request.target();
-    CatalogTable catalog = CatalogRegistry.openTable(store, target);
-    TableMetadata base = catalog.loadMetadata();
-    if (base == null) {
-      return _ -> true;
-    }
-    Supplier<Optional<TableMetadata>> staged =
-        Suppliers.memoize(() -> tryStageCommit(store, catalog, base, request));
-    // Each run of a frequent job has another snapshot, but usually the same filter.
-    Map<List<?>, Boolean> resultsByFilter = new HashMap<>();
-    return scan ->
-        !isComparable(scan, target)
-            || resultsByFilter.computeIfAbsent(
-                Arrays.asList(
-                    scan.getRead(), scan.schema(), scan.pruningPredicate(), scan.isChangeTarget()),
-                _ ->
-                    staged.get().map(table -> changesFiles(store, base, table, scan)).orElse(true));
+  static TableMetadata previewCommit(
+      Store store, TransactionRecord record, String location, TableMetadata base) {
+    TableUpdate update =
+        record.updates().stream()
+            .filter(candidate -> candidate.target().location().equals(location))
+            .findFirst()
+            .orElseThrow();
+    CommitRequest request =
+        CommitRequest.describeUpdate(
+            record.job().jobId(), update, record.inputs(), record.earlierCommits(), false);
+    ConflictChecker.checkConflicts(store, base, request);
+    CatalogTable catalog = CatalogRegistry.openTable(store, update.target());
+    SnapshotWriter writer = new SnapshotWriter(store, request);
+    return IcebergErrors.translateErrors(
+        catalog.getAddress(),
+        () ->
+            update.target().mode() == TableTarget.WriteMode.ALTER
+                ? writer.changeDefinition(catalog, base).table()
+                : writer.writeSnapshot(catalog, base, Map.of()).table());
   }
 
-  private static Optional<TableMetadata> tryStageCommit(
-      Store store, CatalogTable catalog, TableMetadata base, CommitRequest request) {
-    try {
-      return Optional.of(
-          IcebergErrors.translateErrors(
-              catalog.getAddress(),
-              () -> {
-                ConflictChecker.checkConflicts(store, base, request);
-                SnapshotWriter writer = new SnapshotWriter(store, request);
-                return request.target().mode() == TableTarget.WriteMode.ALTER
-                    ? writer.changeDefinition(catalog, base).table()
-                    : writer.writeSnapshot(catalog, base, Map.of()).table();
-              }));
-    } catch (LinealException e) {
-      if (e.getCode().getCategory() == ErrorCode.Category.TRANSIENT) {
-        throw e;
-      }
-      // The commit itself reports this failure, unless it is refused first.
-      return Optional.empty();
-    }
+  /** Returns the paths of the partitions with a data file that only one of the snapshots has. */
+  Set<String> collectChangedPartitions() {
+    Set<ManifestKey> sharedKeys =
+        Sets.intersection(collectDataManifests(readSnapshot), collectDataManifests(latestSnapshot));
+    return Sets.symmetricDifference(
+            collectPartitionFiles(readSnapshot, sharedKeys),
+            collectPartitionFiles(latestSnapshot, sharedKeys))
+        .stream()
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
-  private static boolean changesFiles(
-      Store store, TableMetadata base, TableMetadata staged, TableScan scan) {
-    return scan.getRead().branches().stream()
-        .anyMatch(
-            branch ->
-                (base.ref(branch) != null && staged.ref(branch) == null)
-                    || !new ReadValidator(
-                            store,
-                            staged,
-                            TableChanges.findLatestSnapshot(base, branch),
-                            TableChanges.findLatestSnapshot(staged, branch))
-                        .hasSameFiles(scan));
+  private Set<Map.Entry<String, String>> collectPartitionFiles(
+      @Nullable Snapshot snapshot, Set<ManifestKey> skippedKeys) {
+    Manifests manifests = new Manifests(store, table);
+    return Set.copyOf(
+        manifests.mapDataFiles(
+            manifests.listLiveManifests(snapshot, ManifestContent.DATA).stream()
+                .filter(manifest -> !skippedKeys.contains(new ManifestKey(manifest)))
+                .toList(),
+            file -> Map.entry(table.spec().partitionToPath(file.partition()), file.location())));
   }
 
-  private boolean hasSameFiles(TableScan scan) {
+  boolean hasSameFiles(TableScan scan) {
     boolean hasSameDeletes =
         listDeleteManifests(readSnapshot).equals(listDeleteManifests(latestSnapshot));
     // Under the same deletes a shared manifest gives the same files, so a long scan is not
@@ -325,7 +206,7 @@ public final class ReadValidator {
     return scan.isChangeTarget() && hasSnapshotIsolation(table);
   }
 
-  private static boolean hasSnapshotIsolation(TableMetadata table) {
+  static boolean hasSnapshotIsolation(TableMetadata table) {
     return ISOLATION_PROPERTIES.stream()
         .allMatch(property -> table.property(property, "").equalsIgnoreCase("snapshot"));
   }

@@ -1,5 +1,6 @@
 package io.lineal.table.export;
 
+import io.lineal.table.location.ExportDirectory;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.lineal.core.error.ErrorCode;

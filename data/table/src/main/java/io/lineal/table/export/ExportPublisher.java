@@ -1,5 +1,6 @@
 package io.lineal.table.export;
 
+import io.lineal.table.location.ExportDirectory;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import io.lineal.core.concurrent.ParallelTasks;

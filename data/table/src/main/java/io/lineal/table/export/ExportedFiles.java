@@ -1,5 +1,6 @@
 package io.lineal.table.export;
 
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.core.file.ExportFormat;
 import io.lineal.format.export.ExportFiles;
 import io.lineal.storage.Store;

@@ -1,5 +1,6 @@
 package io.lineal.table.export;
 
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.ExportFormat;

@@ -1,5 +1,8 @@
 package io.lineal.table.export;
 
+import io.lineal.table.location.ExportVersions;
+import io.lineal.table.location.ExportDirectory;
+import io.lineal.storage.OptionalAccess;
 import com.google.common.primitives.Longs;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -7,8 +10,6 @@ import io.lineal.core.file.ExportFormat;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
-import io.lineal.table.conflict.InputWriters;
-import io.lineal.table.conflict.WriterGraph;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.TransactionDirectory;
 import java.nio.charset.StandardCharsets;
@@ -87,6 +88,7 @@ public final class NestedExports {
     Announcement own =
         new Announcement(transactionUri, mode == ExportFormat.Mode.APPEND, directoryUris);
     store.putObject(announcementUri, List.of(StandardCharsets.UTF_8.encode(own.formatText())));
+    ExportVersions.registerInParents(destination);
     for (String uri : listOtherAnnouncements()) {
       Announcement other = readAnnouncement(uri);
       if (other != null && own.conflictsWith(other) && isPending(uri)) {
@@ -114,7 +116,7 @@ public final class NestedExports {
     Stream<Store.ObjectInfo> parentObjects =
         destination.listParents().stream()
             .map(parent -> parent.getStagingUri() + ANNOUNCEMENTS)
-            .flatMap(uri -> WriterGraph.tryRead(true, () -> store.listObjects(uri)).stream())
+            .flatMap(uri -> OptionalAccess.<List<Store.ObjectInfo>>tryRead(() -> store.listObjects(uri)).stream())
             .flatMap(List::stream);
     return Stream.concat(parentObjects, destination.streamObjects())
         .map(Store.ObjectInfo::uri)
@@ -124,7 +126,8 @@ public final class NestedExports {
   }
 
   private @Nullable Announcement readAnnouncement(String uri) {
-    String text = InputWriters.readText(store, uri);
+    byte[] content = store.readObject(uri);
+    String text = content == null ? null : new String(content, StandardCharsets.UTF_8);
     return text == null ? null : Announcement.parseText(text);
   }
 

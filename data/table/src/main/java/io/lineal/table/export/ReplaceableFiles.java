@@ -1,5 +1,6 @@
 package io.lineal.table.export;
 
+import io.lineal.table.location.ExportDirectory;
 import com.google.common.hash.Hashing;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;

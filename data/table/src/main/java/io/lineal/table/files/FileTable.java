@@ -172,6 +172,12 @@ public final class FileTable implements Catalog.Table {
     return readable;
   }
 
+  /** Gives every scan the options that name the exports which it reads. */
+  public void pinExports(Map<String, String> exportOptions) {
+    scanOptions = new TreeMap<>(scanOptions);
+    scanOptions.putAll(exportOptions);
+  }
+
   /** Makes every scan fail on a column outside the sample, unless an option says otherwise. */
   public void requireAllColumns() {
     scanOptions = new TreeMap<>(scanOptions);

@@ -24,7 +24,7 @@ public final class MarkerProperties {
   /** Identifies a commit in its snapshot, in case another engine replaces all table properties. */
   public static final String SUMMARY_PROPERTY = "lineal.transaction-id";
 
-  /** In the summary of a snapshot whose job has a submission key, or has read another table. */
+  /** In the summary of a snapshot whose job has a submission key, or can be part of a dependency cycle. */
   public static final String URI_PROPERTY = "lineal.transaction-uri";
 
   static final String KEY_PROPERTY = "lineal.key-sha256";
@@ -35,7 +35,36 @@ public final class MarkerProperties {
    */
   public static final String LAST_TRANSACTION_PROPERTY = "lineal.last-transaction";
 
+  /** The ids of the last announced transactions that have added no snapshot, oldest first. */
+  private static final String METADATA_TRANSACTIONS_PROPERTY = "lineal.metadata-transactions";
+
+  private static final int MAX_METADATA_TRANSACTION_COUNT = 32;
+
   private MarkerProperties() {}
+
+  /** Orders the commits that take no sequence number, among each other and against scans. */
+  public static List<String> listMetadataTransactions(TableMetadata table) {
+    String text = table.properties().get(METADATA_TRANSACTIONS_PROPERTY);
+    return text == null ? List.of() : List.of(text.split(",", -1));
+  }
+
+  /** Returns null if Lineal has never committed to {@code table}. */
+  public static @Nullable List<String> findMetadataTransactions(TableMetadata table) {
+    return table.properties().keySet().stream().anyMatch(MarkerProperties::isTransactionProperty)
+        ? listMetadataTransactions(table)
+        : null;
+  }
+
+  public static TableMetadata addMetadataTransaction(TableMetadata table, String transactionId) {
+    List<String> ids = listMetadataTransactions(table);
+    String text =
+        Stream.concat(ids.stream(), Stream.of(transactionId))
+            .skip(Math.max(0, ids.size() + 1 - MAX_METADATA_TRANSACTION_COUNT))
+            .collect(Collectors.joining(","));
+    return TableChanges.startChange(table)
+        .setProperties(Map.of(METADATA_TRANSACTIONS_PROPERTY, text))
+        .build();
+  }
 
   public static @Nullable String findLastTransactionId(TableMetadata table) {
     return table.properties().get(LAST_TRANSACTION_PROPERTY);
@@ -43,7 +72,7 @@ public final class MarkerProperties {
 
   /** These identify commits, and so outlast the table's history. */
   public static boolean isTransactionProperty(String key) {
-    return key.startsWith(PREFIX) || key.equals(LAST_TRANSACTION_PROPERTY);
+    return key.startsWith(PREFIX) || key.equals(LAST_TRANSACTION_PROPERTY) || key.equals(METADATA_TRANSACTIONS_PROPERTY);
   }
 
   /** Omits the markers that were copied from another table. */

@@ -6,7 +6,7 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.Store;
-import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.export.ExportPublisher;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.TransactionDirectory;

@@ -1,5 +1,7 @@
 package io.lineal.table.maintenance;
 
+import io.lineal.storage.OptionalAccess;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -15,7 +17,7 @@ import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.catalog.PendingCreations;
 import io.lineal.table.commit.IcebergCatalog;
-import io.lineal.table.conflict.InputWriters;
+import io.lineal.table.conflict.Announcements;
 import io.lineal.table.iceberg.OutputManifests;
 import io.lineal.table.location.CircuitBreaker;
 import io.lineal.table.write.ConsistencyRecord;
@@ -96,6 +98,9 @@ public final class JobCleaner {
     Collection<List<TableTarget>> groups =
         job.targets().stream().collect(Collectors.groupingBy(TableTarget::dataLocation)).values();
     int deletedCount = cleanGroups(groups, group -> deleteUnusedFiles(job, transactions, group));
+    if (job.logState() != LogState.SUCCEEDED) {
+      job.transactionUris().forEach(uri -> OptionalAccess.tryRun(() -> Announcements.removeAbortedReads(store, uri)));
+    }
     transactions.deleteAbortedTransactions(job.hasNoOtherLeader());
     return deletedCount + cleanGroups(groups, group -> cleanDirectories(job, transactions, group));
   }
@@ -200,11 +205,11 @@ public final class JobCleaner {
 
   private int cleanDirectories(Job job, JobTransactions transactions, List<TableTarget> targets) {
     targets.stream()
-        .filter(TableTarget::existedAtSubmit)
+        .filter(target -> target.existedAtSubmit() || job.transactionUris().size() > 1 || ExportDirectory.isExport(store, target))
         .forEach(
             target ->
-                InputWriters.removeAnnouncements(
-                    store, job.id(), target, targets, transactions.listCommits(target)));
+                Announcements.removeWrites(
+                    store, job.id(), target, transactions.listCommits(target)));
     listDirectoryUris(job, targets).forEach(store::deleteEmptyDirectories);
     return targets.stream()
             .filter(target -> target.catalogUrl() == null)

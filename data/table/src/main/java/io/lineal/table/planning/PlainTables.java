@@ -1,5 +1,6 @@
 package io.lineal.table.planning;
 
+import io.lineal.table.location.ExportVersions;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
@@ -73,6 +74,7 @@ final class PlainTables {
     Map<String, String> options = new TreeMap<>(definition.options());
     options.remove(SharedInputs.READER_OPTION);
     TableDefinition plain = new TableDefinition(definition.path(), options);
+    Map<String, String> exportOptions = ExportVersions.createScanOptions(store, plain.getUris());
     Supplier<TableListing> lister = () -> listFiles(name, plain);
     StoredListing stored =
         inputs.loadReaderListing(
@@ -90,6 +92,9 @@ final class PlainTables {
     FileTable table =
         openFiles(
             name, plain, isDirectory, version, files, stored == null ? null : stored.sample());
+    if (table != null) {
+      table.pinExports(exportOptions);
+    }
     if (table != null
         && "json".equals(options.get("format"))
         && new ReadOptions(options).infersSparkTypes()

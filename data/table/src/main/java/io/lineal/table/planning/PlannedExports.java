@@ -1,5 +1,6 @@
 package io.lineal.table.planning;
 
+import io.lineal.table.location.Globs;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.ExportFormat;
@@ -15,7 +16,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.catalog.CatalogTable;
-import io.lineal.table.export.ExportDirectory;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;
@@ -31,7 +32,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.Snapshot;
@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans one job's INSERT OVERWRITE DIRECTORY statements. */
 final class PlannedExports implements Metastore.Exports {
-  private static final Pattern GLOB_END = Pattern.compile("/[^/]*[*?\\[{].*");
-
   private final Store store;
   private final PinnedTables pinnedTables;
   private final Consumer<String> writeCheck;
@@ -227,7 +225,7 @@ final class PlannedExports implements Metastore.Exports {
   private static void checkSeparate(String exportUri, Collection<String> otherUris) {
     for (String otherUri : otherUris) {
       String prefix =
-          TableLocations.resolveLinks(GLOB_END.matcher(otherUri).replaceFirst(""))
+          TableLocations.resolveLinks(Globs.removeWildcardSegments(otherUri))
                   .toLowerCase(Locale.ROOT)
               + "/";
       String exportPrefix = exportUri.toLowerCase(Locale.ROOT) + "/";

@@ -1,5 +1,6 @@
 package io.lineal.table.scan;
 
+import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.FileDeletes;
@@ -198,7 +199,8 @@ public final class IcebergTable implements Catalog.Table {
                     name, metadata, visibleSchema, files.deleteGroups())
                 : null,
             null)
-        .withBranches(branches);
+        .withBranches(branches)
+.withVersion(metadata.uuid(), metadata.lastSequenceNumber(), MarkerProperties.findMetadataTransactions(metadata));
   }
 
   /** {@code selector} gets each file that may match, on several threads, and must not keep it. */

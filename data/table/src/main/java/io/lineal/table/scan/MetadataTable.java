@@ -1,5 +1,6 @@
 package io.lineal.table.scan;
 
+import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
@@ -197,6 +198,7 @@ public final class MetadataTable implements Catalog.Table {
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     return file.createScan(name, location, columns, pruningPredicate)
-        .markAsMetadata(read, metadata.uuid(), metadata.lastSequenceNumber());
+        .markAsMetadata(read)
+.withVersion(metadata.uuid(), metadata.lastSequenceNumber(), MarkerProperties.findMetadataTransactions(metadata));
   }
 }

@@ -31,7 +31,11 @@ public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema, List<St
     return switch (version) {
       case null -> new PinnedSnapshot(table.currentSnapshot(), table.schema());
       case TableVersion.SnapshotId(long id) -> resolveId(name, table, id);
-      case TableVersion.Time(Instant time) -> resolveId(name, table, findId(name, table, time));
+      case TableVersion.Time(Instant time) -> {
+        PinnedSnapshot pinned = resolveId(name, table, findId(name, table, time));
+        // Later commits change what a time in the future selects.
+        yield time.isAfter(Instant.now()) ? new PinnedSnapshot(pinned.snapshot(), pinned.schema()) : pinned;
+      }
       case TableVersion.Reference(String refName) -> {
         SnapshotRef ref = table.ref(refName);
         if (ref == null) {

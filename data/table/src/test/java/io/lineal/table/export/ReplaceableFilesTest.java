@@ -2,6 +2,7 @@ package io.lineal.table.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import java.util.List;

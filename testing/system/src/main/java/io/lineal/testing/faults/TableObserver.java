@@ -1,5 +1,6 @@
 package io.lineal.testing.faults;
 
+import io.lineal.core.table.TableScan;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -208,7 +209,7 @@ final class TableObserver {
   /**
    * The objects of a transaction are permanent once it is decided. A decision without a record only
    * prevents the start while cleanup runs, and must be deleted. An announcement stays only after a
-   * commit to its table.
+   * commit of a transaction that has used its table.
    */
   private boolean isOfDecidedTransaction(String uri) {
     if (uri.contains(JobLayout.getAnnouncementArchive("") + "/")) {
@@ -234,8 +235,10 @@ final class TableObserver {
     return record != null
         && outcome != null
         && outcome.isCommitted()
-        && record.updates().stream()
-            .map(update -> JobLayout.getAnnouncementArchive(update.target().location()))
+        && Stream.concat(
+                record.updates().stream().map(update -> update.target().location()),
+                record.inputs().stream().flatMap(TableScan::streamReads).map(TableScan::getTableLocation))
+            .map(JobLayout::getAnnouncementArchive)
             .anyMatch(archiveUri -> uri.startsWith(archiveUri + "/"));
   }
 }

@@ -347,7 +347,8 @@ class CatalogReplyTest extends GatewayFixture {
 
   @Test
   @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
+      category = KnownIssue.Category.PROTOCOL_LIMIT,
+      spark = "The same, because a request can require only the view's UUID",
       trigger =
           "Another engine changes a property of a REST view just before the request of a job that replaces the view and has that property too",
       effect = "The other engine's value is lost, even if the job fails with `COMMIT_CONFLICT`")

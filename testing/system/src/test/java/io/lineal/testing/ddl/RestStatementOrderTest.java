@@ -119,7 +119,8 @@ class RestStatementOrderTest extends StatementOrderTest {
 
   @Test
   @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
+      category = KnownIssue.Category.PROTOCOL_LIMIT,
+      spark = "Both succeed too, because a request cannot require that no reference is new",
       trigger =
           "Another engine creates a branch in a REST catalog during the request of a `CREATE OR REPLACE` that changes a column's type",
       effect =

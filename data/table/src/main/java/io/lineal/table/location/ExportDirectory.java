@@ -1,4 +1,4 @@
-package io.lineal.table.export;
+package io.lineal.table.location;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -88,6 +88,11 @@ public record ExportDirectory(Store store, String uri) {
             Objects::nonNull,
             page -> page.nextToken() == null ? null : store.listPage(uri, page.nextToken()))
         .flatMap(page -> page.objects().stream());
+  }
+
+  /** Returns false for a root, which has no place for a staging table. */
+  boolean isBelowRoot() {
+    return BELOW_ROOT.matcher(uri).matches();
   }
 
   public boolean isPublished(long sequenceNumber) {

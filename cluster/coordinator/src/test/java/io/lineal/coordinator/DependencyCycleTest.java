@@ -1,0 +1,202 @@
+package io.lineal.coordinator;
+
+import static io.lineal.coordinator.StandaloneWriteSkewTest.runAround;
+import static io.lineal.coordinator.StandaloneWriteSkewTest.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lineal.coordinator.TransactionFixture.CatalogKind;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Cycles through observed writes, overwrites and exports, and the cost of the search. */
+@Timeout(120)
+class DependencyCycleTest {
+  private static final String COPY_TO_A = "INSERT INTO a TABLE b";
+
+  @TempDir private Path directory;
+
+  /** The job misses {@code changeSql}, and {@code laterSql} runs after that. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      DIRECTORY | INSERT INTO b SELECT 9 | INSERT INTO c SELECT count(*) FROM a, b | COMMIT_CONFLICT
+      REST      | INSERT OVERWRITE b SELECT id + 1 FROM b | CREATE TABLE d AS SELECT count(*) n FROM a, b | COMMIT_CONFLICT
+      DIRECTORY | INSERT INTO b SELECT 9 | INSERT INTO c TABLE b & CREATE TABLE d AS SELECT count(*) n FROM a, c | COMMIT_CONFLICT
+      DIRECTORY | INSERT INTO b SELECT 9; INSERT INTO c SELECT 9 | CREATE TABLE d AS SELECT count(*) n FROM a, c | COMMIT_CONFLICT
+      DIRECTORY | INSERT INTO b SELECT 9; COMMIT; INSERT INTO c SELECT 9 | CREATE TABLE d AS SELECT count(*) n FROM a, c | COMMIT_CONFLICT
+      DIRECTORY | CALL system.set_current_snapshot(table => 'b', ref => 'old') | INSERT INTO c SELECT count(*) FROM a, b | COMMIT_CONFLICT
+      DIRECTORY | INSERT INTO b SELECT 9 | INSERT OVERWRITE a TABLE b | COMMIT_CONFLICT
+      DIRECTORY | INSERT INTO b SELECT 9 | INSERT INTO a TABLE b | SUCCEEDED
+      DIRECTORY | INSERT INTO b SELECT 9 | INSERT INTO c TABLE b & CREATE TABLE d AS TABLE a | SUCCEEDED
+      DIRECTORY | INSERT INTO b SELECT 9 | INSERT INTO c SELECT count(*) FROM a, b WHERE b.id < 5 | SUCCEEDED
+      """)
+  void observedWriteConflictsOnlyInACycle(CatalogKind kind, String changeSql, String laterSql, String expected)
+      throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, kind)) {
+      runScript(fixture, "CREATE TABLE c AS SELECT 5L id; ALTER TABLE b CREATE TAG old; INSERT INTO b SELECT 4");
+
+      assertThat(runAround(fixture, COPY_TO_A, () -> runScripts(fixture, changeSql + "&" + laterSql)))
+          .isEqualTo(expected);
+
+      runScript(fixture, COPY_TO_A);
+    }
+  }
+
+  @Test
+  void observedReplacementOfAViewClosesACycle() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, "CREATE VIEW v AS SELECT 7L id");
+      String others = "CREATE OR REPLACE VIEW v AS SELECT 8L id & INSERT INTO b SELECT count(*) FROM a, v";
+
+      assertThat(runAround(fixture, "INSERT INTO a TABLE v", () -> runScripts(fixture, others)))
+          .isEqualTo("COMMIT_CONFLICT");
+
+      runScript(fixture, "INSERT INTO a TABLE v");
+    }
+  }
+
+  @Test
+  void killedReaderLeavesNoAnnouncementInItsInput() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      FaultyStore store = fixture.cluster.createStore();
+      store.crashAfterWriteTo("/_lineal-committed/read-");
+      fixture.runRequest(store, fixture.createRequest(COPY_TO_A, null));
+      assertThat(fixture.cluster.listFiles("warehouse")).anyMatch(uri -> uri.contains("/read-"));
+
+      runScript(fixture, "INSERT INTO a SELECT 9");
+
+      assertThat(fixture.cluster.listFiles("warehouse")).noneMatch(uri -> uri.contains("/read-"));
+    }
+  }
+
+  /** Each pair runs in both orders. The directory {@code $X} has an export, and {@code $Y} too. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      INSERT INTO a TABLE parquet.`$X` | INSERT OVERWRITE DIRECTORY '$X' USING parquet TABLE a | COMMIT_CONFLICT
+      INSERT INTO a TABLE parquet.`$X/*.parquet` | INSERT OVERWRITE DIRECTORY '$X' USING parquet OPTIONS (if_exists 'append', atomic false) TABLE a | COMMIT_CONFLICT
+      INSERT OVERWRITE DIRECTORY '$Y' USING parquet TABLE parquet.`$X` | INSERT OVERWRITE DIRECTORY '$X' USING parquet TABLE parquet.`$Y` | COMMIT_CONFLICT
+      INSERT INTO a TABLE parquet.`$X` | INSERT OVERWRITE DIRECTORY '$X' USING parquet TABLE b | SUCCEEDED
+      """)
+  void exportConflictsOnlyInACycle(String sql, String otherSql, String expected) throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, bindDirectories("INSERT OVERWRITE DIRECTORY '$X' USING parquet TABLE b"));
+      runScript(fixture, bindDirectories("INSERT OVERWRITE DIRECTORY '$Y' USING parquet TABLE b"));
+      for (List<String> scripts : List.of(List.of(sql, otherSql), List.of(otherSql, sql))) {
+        Runnable other = () -> runScript(fixture, bindDirectories(scripts.getLast()));
+
+        assertThat(runAround(fixture, bindDirectories(scripts.getFirst()), other)).isEqualTo(expected);
+
+        runScript(fixture, bindDirectories(scripts.getFirst()));
+      }
+    }
+  }
+
+  @Test
+  void firstExportToADirectoryOfOtherFilesClosesACycle() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      Files.writeString(Files.createDirectory(directory.resolve("x")).resolve("ids.json"), "{\"id\": 7}");
+      Runnable export = () -> runScript(fixture, bindDirectories("INSERT OVERWRITE DIRECTORY '$X' USING json TABLE a"));
+
+      assertThat(runAround(fixture, bindDirectories("INSERT INTO a TABLE json.`$X`"), export))
+          .isEqualTo("COMMIT_CONFLICT");
+    }
+  }
+
+  /** The partition has no earlier export, and then has one. */
+  @ParameterizedTest
+  @CsvSource({"$X, $X/day=2", "$X/day=1, $X"})
+  void exportToAPartitionOrAParentClosesACycle(String readPath, String exportPath) throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, bindDirectories("INSERT OVERWRITE DIRECTORY '$X/day=1' USING parquet TABLE b"));
+      String sql = bindDirectories("INSERT INTO a SELECT id FROM parquet.`" + readPath + "`");
+      String exportSql =
+          bindDirectories("INSERT OVERWRITE DIRECTORY '" + exportPath + "' USING parquet ")
+              + (exportPath.contains("=") ? "TABLE a" : "PARTITIONED BY (day) SELECT id, 1 AS day FROM a");
+      for (int round = 0; round < 2; round++) {
+        assertThat(runAround(fixture, sql, () -> runScript(fixture, exportSql))).isEqualTo("COMMIT_CONFLICT");
+        runScript(fixture, sql);
+      }
+
+      assertThat(runAround(fixture, exportSql, () -> runScript(fixture, sql))).isEqualTo("COMMIT_CONFLICT");
+    }
+  }
+
+  /** The last job reads only the job's target, so it announces nothing. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      INSERT INTO a SELECT count(*) FROM a | COMMIT_CONFLICT
+      INSERT OVERWRITE a SELECT 7          | COMMIT_CONFLICT
+      INSERT INTO a SELECT 7               | SUCCEEDED
+      """)
+  void commitBetweenTheCheckAndThePublicationIsSearched(String lastSql, String expected) throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      AtomicBoolean hasRun = new AtomicBoolean();
+      FaultyStore store = fixture.cluster.createStore();
+      store.setRequestListener(
+          uri -> {
+            if (uri.endsWith("/decision.json") && !hasRun.getAndSet(true)) {
+              runScripts(fixture, "INSERT INTO b SELECT 9; INSERT INTO a SELECT 9 &" + lastSql);
+            }
+          });
+
+      assertThat(fixture.runRequest(store, fixture.createRequest(COPY_TO_A, null))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void requestsForUnchangedFilesDoNotGrowWithTheOverlappingCommits() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      List<String> fewUris = recordInputRequests(fixture, 1);
+      List<String> manyUris = recordInputRequests(fixture, 6);
+
+      assertThat(manyUris).noneMatch(uri -> uri.contains("/_transaction-"));
+      assertThat(manyUris.stream().filter(uri -> uri.endsWith(".metadata.json"))).isNotEmpty().doesNotHaveDuplicates();
+      // Each added file has a manifest.
+      assertThat(manyUris).hasSizeLessThanOrEqualTo(fewUris.size() + 5);
+    }
+  }
+
+  /** Returns the commit's requests to b, after ingests that read a and add files that it prunes. */
+  private static List<String> recordInputRequests(TransactionFixture fixture, int ingestCount) {
+    List<String> uris = new CopyOnWriteArrayList<>();
+    AtomicBoolean isCommitting = new AtomicBoolean();
+    FaultyStore store = fixture.cluster.createStore();
+    store.setRequestListener(
+        uri -> {
+          if (uri.contains("/_lineal-committing/") && !isCommitting.getAndSet(true)) {
+            runScripts(fixture, "INSERT INTO b SELECT id + 100 FROM a&".repeat(ingestCount));
+          } else if (isCommitting.get() && uri.contains("/b/")) {
+            uris.add(uri);
+          }
+        });
+    String sql = "INSERT OVERWRITE a SELECT id FROM b WHERE id < 50";
+    assertThat(fixture.runRequest(store, fixture.createRequest(sql, null))).isEqualTo("SUCCEEDED");
+    return uris;
+  }
+
+  private String bindDirectories(String sql) {
+    return sql.replace("$X", directory + "/x").replace("$Y", directory + "/y");
+  }
+
+  private static void runScripts(TransactionFixture fixture, String scripts) {
+    List.of(scripts.split("&", 0)).forEach(sql -> runScript(fixture, sql));
+  }
+}
