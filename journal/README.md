@@ -34,6 +34,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [consistent-reads](consistent-reads.md) | Pinning one state of several tables without a lock |
 | [transactions](transactions.md) | Recording the decision, so that any process can finish a group of commits |
 | [output-manifests](output-manifests.md) | Keeping output files out of the leader |
+| [write-skew](write-skew.md) | One dependency graph, without clocks |
 | [read-validation](read-validation.md) | Conflicts by what a job has read |
 | [log-upgrade](log-upgrade.md) | Pending jobs in an earlier release's log |
 | [progress-timeout](progress-timeout.md) | A timeout that each leader counts from zero |

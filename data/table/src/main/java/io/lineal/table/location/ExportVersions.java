@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /** Finds the exports that a read of plain files observes, which makes it a read of a version. */
 public final class ExportVersions {
   /** In a staging table: has the object PATH/_export for each exported partition PATH. */
-  private static final String NESTED_DIRECTORY = "/_nested";
+  private static final String NESTED_DIRECTORY = "/metadata/_lineal-nested";
 
   private static final String ENTRY_NAME = "/_export";
 
