@@ -4,6 +4,10 @@ import static io.lineal.coordinator.StandaloneWriteSkewTest.runAround;
 import static io.lineal.coordinator.StandaloneWriteSkewTest.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
+import io.lineal.testsupport.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,6 +68,55 @@ class DependencyCycleTest {
 
       runScript(fixture, "INSERT INTO a TABLE v");
     }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger = "A job may not write into the `metadata` directory of its input, and reads a commit to it that a running job has missed. It also reads that job's target",
+      effect = "All commit, although no serial order gives their result (write skew). Permit writes to `metadata/_lineal-committed`")
+  @ExpectedToFail(value = "Nothing leads from the commit to its reader", withExceptions = AssertionError.class)
+  void observerWithoutWritePermissionIsFound() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      Runnable others =
+          () -> {
+            runScript(fixture, "INSERT INTO b SELECT 9");
+            runWithoutAccess(fixture, "CREATE TABLE d AS SELECT count(*) n FROM a, b", "/read-");
+          };
+
+      assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo("COMMIT_CONFLICT");
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger = "A job replaces a REST view whose location it cannot write, in a cycle of three or more jobs, and has read no target of the last one to commit",
+      effect = "All commit, although no serial order gives their result (write skew)")
+  @ExpectedToFail(value = "The writer is announced only in its inputs", withExceptions = AssertionError.class)
+  void writerOfAnInaccessibleViewIsFoundInALongerCycle() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.REST)) {
+      runScript(fixture, "CREATE VIEW v AS SELECT 7L id");
+      String sql = "CREATE OR REPLACE VIEW v AS SELECT 8L id; SELECT assert_true(sum(id) = 3) FROM b";
+      Runnable others =
+          () -> {
+            runWithoutAccess(fixture, sql, "/_lineal-views/");
+            runScript(fixture, "INSERT INTO b TABLE a");
+          };
+
+      assertThat(runAround(fixture, "INSERT INTO a TABLE v", others)).isEqualTo("COMMIT_CONFLICT");
+    }
+  }
+
+  private static void runWithoutAccess(TransactionFixture fixture, String sql, String uriPart) {
+    FaultyStore store = fixture.cluster.createStore();
+    store.setRequestListener(
+        uri -> {
+          if (uri.contains(uriPart)) {
+            throw new LinealException(ErrorCode.ACCESS_DENIED, "Cannot access " + uri);
+          }
+        });
+    assertThat(fixture.runRequest(store, fixture.createRequest(sql, null))).isEqualTo("SUCCEEDED");
   }
 
   @Test
