@@ -40,7 +40,18 @@ A transaction commits unless it would close a cycle in the serialization graph. 
 
 ## Measurements
 
-MEASUREMENTS
+Single runs on a shared machine, with a file store.
+
+| Check | 0.4.1 | Now |
+| --- | --- | --- |
+| A long job's commit after 300 ingests that read its target | 33.5 s with 900 snapshots | 0.1 s with 300; 0.2 s if they do not read it |
+| Random transactions on real processes, one and two clusters | 1 cycle in 616 commits | None in 381 commits; 55 conflicts |
+| Pairs that read each other's target, in 33 forms | 4 of 66 committed both | None |
+| 25 generated histories of 6 jobs, against all serial orders | Not run | 123 commits and no cycle. 10 refusals of cyclic histories, and 1 of a history with a serial order |
+
+The oracle also accepts an order in which a later overwrite hides a difference, which no graph of conflicts does. It finds a cycle once the tables have snapshot isolation.
+
+These costs are counted from the code. A job that reads nothing, or only its target, sends no further request. Any other sends one more PUT per input and one more listing per target, and is now also checked if it creates its table. A directory of files costs two listings at planning, and two and a load at the commit.
 
 ## Limits
 

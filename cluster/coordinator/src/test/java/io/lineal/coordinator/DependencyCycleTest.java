@@ -4,11 +4,10 @@ import static io.lineal.coordinator.StandaloneWriteSkewTest.runAround;
 import static io.lineal.coordinator.StandaloneWriteSkewTest.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.testsupport.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cycles through observed writes, overwrites and exports, and the cost of the search. */
 @Timeout(120)
@@ -45,12 +45,15 @@ class DependencyCycleTest {
       DIRECTORY | INSERT INTO b SELECT 9 | INSERT INTO c TABLE b & CREATE TABLE d AS TABLE a | SUCCEEDED
       DIRECTORY | INSERT INTO b SELECT 9 | INSERT INTO c SELECT count(*) FROM a, b WHERE b.id < 5 | SUCCEEDED
       """)
-  void observedWriteConflictsOnlyInACycle(CatalogKind kind, String changeSql, String laterSql, String expected)
-      throws Exception {
+  void observedWriteConflictsOnlyInACycle(
+      CatalogKind kind, String changeSql, String laterSql, String expected) throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, kind)) {
-      runScript(fixture, "CREATE TABLE c AS SELECT 5L id; ALTER TABLE b CREATE TAG old; INSERT INTO b SELECT 4");
+      runScript(
+          fixture,
+          "CREATE TABLE c AS SELECT 5L id; ALTER TABLE b CREATE TAG old; INSERT INTO b SELECT 4");
 
-      assertThat(runAround(fixture, COPY_TO_A, () -> runScripts(fixture, changeSql + "&" + laterSql)))
+      assertThat(
+              runAround(fixture, COPY_TO_A, () -> runScripts(fixture, changeSql + "&" + laterSql)))
           .isEqualTo(expected);
 
       runScript(fixture, COPY_TO_A);
@@ -61,7 +64,8 @@ class DependencyCycleTest {
   void observedReplacementOfAViewClosesACycle() throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
       runScript(fixture, "CREATE VIEW v AS SELECT 7L id");
-      String others = "CREATE OR REPLACE VIEW v AS SELECT 8L id & INSERT INTO b SELECT count(*) FROM a, v";
+      String others =
+          "CREATE OR REPLACE VIEW v AS SELECT 8L id & INSERT INTO b SELECT count(*) FROM a, v";
 
       assertThat(runAround(fixture, "INSERT INTO a TABLE v", () -> runScripts(fixture, others)))
           .isEqualTo("COMMIT_CONFLICT");
@@ -73,9 +77,13 @@ class DependencyCycleTest {
   @Test
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
-      trigger = "A job may not write into the `metadata` directory of its input, and reads a commit to it that a running job has missed. It also reads that job's target",
-      effect = "All commit, although no serial order gives their result (write skew). Permit writes to `metadata/_lineal-committed`")
-  @ExpectedToFail(value = "Nothing leads from the commit to its reader", withExceptions = AssertionError.class)
+      trigger =
+          "A job may not write into the `metadata` directory of its input, and reads a commit to it that a running job has missed. It also reads that job's target",
+      effect =
+          "All commit, although no serial order gives their result (write skew). Permit writes to `metadata/_lineal-committed`")
+  @ExpectedToFail(
+      value = "Nothing leads from the commit to its reader",
+      withExceptions = AssertionError.class)
   void observerWithoutWritePermissionIsFound() throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
       Runnable others =
@@ -91,13 +99,17 @@ class DependencyCycleTest {
   @Test
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
-      trigger = "A job replaces a REST view whose location it cannot write, in a cycle of three or more jobs, and has read no target of the last one to commit",
+      trigger =
+          "A job replaces a REST view whose location it cannot write, in a cycle of three or more jobs, and has read no target of the last one to commit",
       effect = "All commit, although no serial order gives their result (write skew)")
-  @ExpectedToFail(value = "The writer is announced only in its inputs", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The writer is announced only in its inputs",
+      withExceptions = AssertionError.class)
   void writerOfAnInaccessibleViewIsFoundInALongerCycle() throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.REST)) {
       runScript(fixture, "CREATE VIEW v AS SELECT 7L id");
-      String sql = "CREATE OR REPLACE VIEW v AS SELECT 8L id; SELECT assert_true(sum(id) = 3) FROM b";
+      String sql =
+          "CREATE OR REPLACE VIEW v AS SELECT 8L id; SELECT assert_true(sum(id) = 3) FROM b";
       Runnable others =
           () -> {
             runWithoutAccess(fixture, sql, "/_lineal-views/");
@@ -152,7 +164,8 @@ class DependencyCycleTest {
       for (List<String> scripts : List.of(List.of(sql, otherSql), List.of(otherSql, sql))) {
         Runnable other = () -> runScript(fixture, bindDirectories(scripts.getLast()));
 
-        assertThat(runAround(fixture, bindDirectories(scripts.getFirst()), other)).isEqualTo(expected);
+        assertThat(runAround(fixture, bindDirectories(scripts.getFirst()), other))
+            .isEqualTo(expected);
 
         runScript(fixture, bindDirectories(scripts.getFirst()));
       }
@@ -162,8 +175,12 @@ class DependencyCycleTest {
   @Test
   void firstExportToADirectoryOfOtherFilesClosesACycle() throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
-      Files.writeString(Files.createDirectory(directory.resolve("x")).resolve("ids.json"), "{\"id\": 7}");
-      Runnable export = () -> runScript(fixture, bindDirectories("INSERT OVERWRITE DIRECTORY '$X' USING json TABLE a"));
+      Files.writeString(
+          Files.createDirectory(directory.resolve("x")).resolve("ids.json"), "{\"id\": 7}");
+      Runnable export =
+          () ->
+              runScript(
+                  fixture, bindDirectories("INSERT OVERWRITE DIRECTORY '$X' USING json TABLE a"));
 
       assertThat(runAround(fixture, bindDirectories("INSERT INTO a TABLE json.`$X`"), export))
           .isEqualTo("COMMIT_CONFLICT");
@@ -173,19 +190,25 @@ class DependencyCycleTest {
   /** The partition has no earlier export, and then has one. */
   @ParameterizedTest
   @CsvSource({"$X, $X/day=2", "$X/day=1, $X"})
-  void exportToAPartitionOrAParentClosesACycle(String readPath, String exportPath) throws Exception {
+  void exportToAPartitionOrAParentClosesACycle(String readPath, String exportPath)
+      throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
-      runScript(fixture, bindDirectories("INSERT OVERWRITE DIRECTORY '$X/day=1' USING parquet TABLE b"));
+      runScript(
+          fixture, bindDirectories("INSERT OVERWRITE DIRECTORY '$X/day=1' USING parquet TABLE b"));
       String sql = bindDirectories("INSERT INTO a SELECT id FROM parquet.`" + readPath + "`");
       String exportSql =
           bindDirectories("INSERT OVERWRITE DIRECTORY '" + exportPath + "' USING parquet ")
-              + (exportPath.contains("=") ? "TABLE a" : "PARTITIONED BY (day) SELECT id, 1 AS day FROM a");
+              + (exportPath.contains("=")
+                  ? "TABLE a"
+                  : "PARTITIONED BY (day) SELECT id, 1 AS day FROM a");
       for (int round = 0; round < 2; round++) {
-        assertThat(runAround(fixture, sql, () -> runScript(fixture, exportSql))).isEqualTo("COMMIT_CONFLICT");
+        assertThat(runAround(fixture, sql, () -> runScript(fixture, exportSql)))
+            .isEqualTo("COMMIT_CONFLICT");
         runScript(fixture, sql);
       }
 
-      assertThat(runAround(fixture, exportSql, () -> runScript(fixture, sql))).isEqualTo("COMMIT_CONFLICT");
+      assertThat(runAround(fixture, exportSql, () -> runScript(fixture, sql)))
+          .isEqualTo("COMMIT_CONFLICT");
     }
   }
 
@@ -199,7 +222,8 @@ class DependencyCycleTest {
       INSERT OVERWRITE a SELECT 7          | COMMIT_CONFLICT
       INSERT INTO a SELECT 7               | SUCCEEDED
       """)
-  void commitBetweenTheCheckAndThePublicationIsSearched(String lastSql, String expected) throws Exception {
+  void commitBetweenTheCheckAndThePublicationIsSearched(String lastSql, String expected)
+      throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
       AtomicBoolean hasRun = new AtomicBoolean();
       FaultyStore store = fixture.cluster.createStore();
@@ -210,7 +234,8 @@ class DependencyCycleTest {
             }
           });
 
-      assertThat(fixture.runRequest(store, fixture.createRequest(COPY_TO_A, null))).isEqualTo(expected);
+      assertThat(fixture.runRequest(store, fixture.createRequest(COPY_TO_A, null)))
+          .isEqualTo(expected);
     }
   }
 
@@ -221,7 +246,9 @@ class DependencyCycleTest {
       List<String> manyUris = recordInputRequests(fixture, 6);
 
       assertThat(manyUris).noneMatch(uri -> uri.contains("/_transaction-"));
-      assertThat(manyUris.stream().filter(uri -> uri.endsWith(".metadata.json"))).isNotEmpty().doesNotHaveDuplicates();
+      assertThat(manyUris.stream().filter(uri -> uri.endsWith(".metadata.json")))
+          .isNotEmpty()
+          .doesNotHaveDuplicates();
       // Each added file has a manifest.
       assertThat(manyUris).hasSizeLessThanOrEqualTo(fewUris.size() + 5);
     }

@@ -65,7 +65,10 @@ public record TableScan(
   /** The option of a metadata table's scan: the table's directory. */
   private static final String TABLE_LOCATION = "table_location";
 
-  /** The options of an Iceberg scan that place it among the table's commits; see {@link #withVersion}. */
+  /**
+   * The options of an Iceberg scan that place it among the table's commits; see {@link
+   * #withVersion}.
+   */
   private static final String TABLE_UUID = "table_uuid";
 
   private static final String SEQUENCE_NUMBER = "sequence_number";

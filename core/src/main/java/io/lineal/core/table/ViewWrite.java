@@ -34,8 +34,13 @@ public record ViewWrite(
             Stream.ofNullable(announcementRoot),
             inputs.stream()
                 .flatMap(TableScan::streamReads)
-                .filter(scan -> scan.getRead().catalogUrl() != null && scan.findMetadataTransactions() != null)
-                .map(scan -> JobLayout.getViewAnnouncementCopy(scan.getTableLocation(), base.uuid())))
+                .filter(
+                    scan ->
+                        scan.getRead().catalogUrl() != null
+                            && scan.findMetadataTransactions() != null)
+                .map(
+                    scan ->
+                        JobLayout.getViewAnnouncementCopy(scan.getTableLocation(), base.uuid())))
         .distinct()
         .toList();
   }

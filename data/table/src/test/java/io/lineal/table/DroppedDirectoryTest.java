@@ -310,7 +310,8 @@ class DroppedDirectoryTest {
   @Test
   @KnownIssue(
       category = KnownIssue.Category.PROTOCOL_LIMIT,
-      spark = "The same between two of its own jobs, because that catalog overwrites without a condition",
+      spark =
+          "The same between two of its own jobs, because that catalog overwrites without a condition",
       trigger =
           "A `hadoop` catalog and Lineal commit to one S3 table at the same time, and that catalog's copy request is delayed after it has read its source",
       effect =

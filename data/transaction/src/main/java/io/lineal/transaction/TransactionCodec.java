@@ -28,7 +28,9 @@ final class TransactionCodec {
 
   static <T> T decodeValue(String uri, byte[] content, Class<T> type) {
     byte[] json = JsonEnvelope.unwrapValue(FORMAT_VERSION, content);
-    for (int version = RECORD_VERSION; json == null && type == TransactionRecord.class && version > FORMAT_VERSION; version--) {
+    for (int version = RECORD_VERSION;
+        json == null && type == TransactionRecord.class && version > FORMAT_VERSION;
+        version--) {
       json = JsonEnvelope.unwrapValue(version, content);
     }
     if (json == null) {

@@ -1,6 +1,5 @@
 package io.lineal.transaction;
 
-import org.jspecify.annotations.Nullable;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -15,6 +14,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction without tables, which stands for a job's replacements and drops of views in the
@@ -43,7 +43,9 @@ public final class ViewTransaction {
     this.scans = scans.stream().flatMap(TableScan::streamReads).toList();
     this.views = views;
     this.announcementRoots =
-        views.writes().stream().flatMap(write -> write.listAnnouncementRoots(scans).stream()).toList();
+        views.writes().stream()
+            .flatMap(write -> write.listAnnouncementRoots(scans).stream())
+            .toList();
   }
 
   /**
@@ -90,7 +92,8 @@ public final class ViewTransaction {
 
   /** Returns false if the job cannot write {@code root}. */
   private boolean tryClaimRoot(String root) {
-    return tryStoreRecord(createRecord(JobLayout.getViewTransactionDirectory(root, job.jobId(), 0)));
+    return tryStoreRecord(
+        createRecord(JobLayout.getViewTransactionDirectory(root, job.jobId(), 0)));
   }
 
   /** The redaction of a job does not find this record, so it must have no literal. */

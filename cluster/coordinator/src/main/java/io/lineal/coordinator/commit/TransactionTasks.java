@@ -1,6 +1,5 @@
 package io.lineal.coordinator.commit;
 
-import io.lineal.core.table.ViewAccess;
 import com.google.common.base.Suppliers;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.history.RestoredJobs;
@@ -17,6 +16,7 @@ import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.core.table.ViewAccess;
 import io.lineal.rpc.MessageChannel;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.Event;

@@ -1,13 +1,12 @@
 package io.lineal.coordinator.commit;
 
-import java.util.Objects;
-import io.lineal.core.table.ViewWrite;
-import io.lineal.core.table.ViewAccess;
-import io.lineal.core.table.CatalogUpdate;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.term.LeaderContext;
 import io.lineal.coordinator.term.OwnerLiveness;
 import io.lineal.core.plan.PlanScans;
+import io.lineal.core.table.CatalogUpdate;
+import io.lineal.core.table.ViewAccess;
+import io.lineal.core.table.ViewWrite;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.file.VolumeGuard;
@@ -16,6 +15,7 @@ import io.lineal.table.catalog.ViewChange;
 import io.lineal.transaction.JobIdentity;
 import io.lineal.transaction.ViewTransaction;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -69,7 +69,11 @@ public final class ViewTransactions {
         .flatMap(change -> Stream.ofNullable(ViewChange.findChange(change)))
         .filter(change -> write.base().equals(change.base()))
         .findFirst()
-        .map(change -> write.withAddress(new ViewWrite.Address(Objects.requireNonNull(update.warehouse()), change.identifier())))
+        .map(
+            change ->
+                write.withAddress(
+                    new ViewWrite.Address(
+                        Objects.requireNonNull(update.warehouse()), change.identifier())))
         .orElse(write);
   }
 

@@ -1,7 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.storage.OptionalAccess;
-import io.lineal.table.conflict.Announcements;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.ExportFormat;
@@ -9,15 +7,17 @@ import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.BackgroundRequest;
+import io.lineal.storage.OptionalAccess;
 import io.lineal.storage.Store;
 import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.catalog.CatalogTable;
+import io.lineal.table.conflict.Announcements;
 import io.lineal.table.conflict.WriteSkewCheck;
-import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.export.ExportPaths;
 import io.lineal.table.export.NestedExports;
 import io.lineal.table.export.ReplaceableFiles;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.transaction.CommitBlockedException;
 import io.lineal.transaction.LoadedTable;
 import io.lineal.transaction.StagedUpdate;

@@ -1,6 +1,5 @@
 package io.lineal.table.commit;
 
-import io.lineal.table.conflict.WriteSkewCheck;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -17,9 +16,10 @@ import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.ExpiryIntents;
 import io.lineal.table.catalog.PendingCreations;
 import io.lineal.table.catalog.TableCreation;
-import io.lineal.table.conflict.ConflictChecker;
-import io.lineal.table.export.ExportPaths;
 import io.lineal.table.conflict.Announcements;
+import io.lineal.table.conflict.ConflictChecker;
+import io.lineal.table.conflict.WriteSkewCheck;
+import io.lineal.table.export.ExportPaths;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.TableChanges;

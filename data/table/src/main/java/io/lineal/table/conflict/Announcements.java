@@ -1,8 +1,5 @@
 package io.lineal.table.conflict;
 
-import java.util.Map;
-import io.lineal.table.iceberg.MarkerProperties;
-import java.util.Objects;
 import com.google.common.primitives.Longs;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
@@ -15,6 +12,7 @@ import io.lineal.storage.OptionalAccess;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
+import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.location.ExportDirectory;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.TransactionDirectory;
@@ -24,6 +22,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,9 @@ public final class Announcements {
     return hasReads && keys.size() > 1;
   }
 
-  /** Returns the properties that lead from a snapshot to its transaction. A blind append has none. */
+  /**
+   * Returns the properties that lead from a snapshot to its transaction. A blind append has none.
+   */
   public static Map<String, String> createSummary(TransactionRecord record, TableTarget target) {
     if (isAnnounced(record)) {
       return Map.of(MarkerProperties.URI_PROPERTY, record.getUri(), ANNOUNCED_PROPERTY, "true");
@@ -140,7 +142,8 @@ public final class Announcements {
     return listing.directoryUris().stream()
         .filter(uri -> Uris.getFileName(uri).startsWith(READERS_PREFIX))
         .filter(
-            uri -> parseNumber(Uris.getFileName(uri).substring(READERS_PREFIX.length())) >= minNumber)
+            uri ->
+                parseNumber(Uris.getFileName(uri).substring(READERS_PREFIX.length())) >= minNumber)
         .toList();
   }
 
@@ -177,7 +180,9 @@ public final class Announcements {
   public static void removeAbortedReads(Store store, String transactionUri) {
     TransactionDirectory directory = new TransactionDirectory(store, transactionUri);
     TransactionRecord record = directory.findRecord();
-    if (record == null || !isAnnounced(record) || !Outcome.ABORTED.equals(directory.findOutcome())) {
+    if (record == null
+        || !isAnnounced(record)
+        || !Outcome.ABORTED.equals(directory.findOutcome())) {
       return;
     }
     for (String directoryUri : listReaderDirectories(record)) {

@@ -24,9 +24,10 @@ import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One commit in a {@link TableHistory}. Sequence numbers order the commits and the scans of a table.
- * A commit without a snapshot takes no number, so {@link MarkerProperties#listMetadataTransactions}
- * orders those. Whatever cannot be compared counts as a change.
+ * One commit in a {@link TableHistory}. Sequence numbers order the commits and the scans of a
+ * table. A commit without a snapshot takes no number, so {@link
+ * MarkerProperties#listMetadataTransactions} orders those. Whatever cannot be compared counts as a
+ * change.
  */
 final class CommitNode implements DependencyGraph.Node {
   private static final long PENDING = Long.MAX_VALUE;
@@ -47,13 +48,17 @@ final class CommitNode implements DependencyGraph.Node {
   /** The table after the root's commit. Empty for any other commit. */
   private final Supplier<Optional<TableMetadata>> preview = Suppliers.memoize(this::stageCommit);
 
-  private final Supplier<Optional<Set<String>>> partitions = Suppliers.memoize(this::findPartitions);
+  private final Supplier<Optional<Set<String>>> partitions =
+      Suppliers.memoize(this::findPartitions);
 
   /** Each run of a frequent job has another snapshot, but usually the same filter. */
   private final Map<List<?>, Boolean> changesByFilter = new HashMap<>();
 
   private CommitNode(
-      TableHistory history, @Nullable String tableUuid, long sequenceNumber, @Nullable String transactionUri) {
+      TableHistory history,
+      @Nullable String tableUuid,
+      long sequenceNumber,
+      @Nullable String transactionUri) {
     this.history = history;
     this.tableUuid = tableUuid;
     this.sequenceNumber = sequenceNumber;
@@ -72,8 +77,10 @@ final class CommitNode implements DependencyGraph.Node {
     return commit;
   }
 
-  static CommitNode describeOutcome(TableHistory history, TransactionNode writer, TableCommit result) {
-    CommitNode commit = new CommitNode(history, result.tableUuid(), result.sequenceNumber(), writer.uri);
+  static CommitNode describeOutcome(
+      TableHistory history, TransactionNode writer, TableCommit result) {
+    CommitNode commit =
+        new CommitNode(history, result.tableUuid(), result.sequenceNumber(), writer.uri);
     commit.addsSnapshot = result.addsSnapshot();
     return commit;
   }
@@ -83,7 +90,8 @@ final class CommitNode implements DependencyGraph.Node {
   }
 
   static CommitNode createUnknown(TableHistory history, TableScan scan) {
-    CommitNode commit = new CommitNode(history, scan.findTableUuid(), history.getSequenceNumber(scan), null);
+    CommitNode commit =
+        new CommitNode(history, scan.findTableUuid(), history.getSequenceNumber(scan), null);
     commit.precedingScan = scan;
     return commit;
   }
@@ -115,7 +123,9 @@ final class CommitNode implements DependencyGraph.Node {
     return uuid == null || tableUuid == null || uuid.equals(tableUuid);
   }
 
-  /** Of the tables that one location has had, only the current one is known to follow the others. */
+  /**
+   * Of the tables that one location has had, only the current one is known to follow the others.
+   */
   boolean isMissedBy(TableScan scan) {
     if (!isOfTable(scan.findTableUuid())) {
       return history.isCurrent(tableUuid);
@@ -134,8 +144,10 @@ final class CommitNode implements DependencyGraph.Node {
       return true;
     }
     return !addsSnapshot
-        && !Objects.requireNonNullElse(scan.findMetadataTransactions(), List.of()).contains(getTransactionId())
-        && (!history.isCurrent(tableUuid) || history.listMetadataTransactions().contains(getTransactionId()));
+        && !Objects.requireNonNullElse(scan.findMetadataTransactions(), List.of())
+            .contains(getTransactionId())
+        && (!history.isCurrent(tableUuid)
+            || history.listMetadataTransactions().contains(getTransactionId()));
   }
 
   boolean isObservedBy(TableScan scan) {
@@ -157,22 +169,27 @@ final class CommitNode implements DependencyGraph.Node {
         ? sequenceNumber > other.sequenceNumber
         : !addsSnapshot
             && other.precedingScan == null
-            && (other.addsSnapshot || ids.indexOf(getTransactionId()) > ids.indexOf(other.getTransactionId()));
+            && (other.addsSnapshot
+                || ids.indexOf(getTransactionId()) > ids.indexOf(other.getTransactionId()));
   }
 
   boolean isAppend() {
-    return snapshot != null && DataOperations.APPEND.equals(snapshot.operation()) && snapshot.parentId() != null;
+    return snapshot != null
+        && DataOperations.APPEND.equals(snapshot.operation())
+        && snapshot.parentId() != null;
   }
 
   boolean appendsTo(CommitNode parent) {
     return isAppend()
         && parent.isAppend()
-        && Objects.requireNonNull(snapshot).parentId() == Objects.requireNonNull(parent.snapshot).snapshotId();
+        && Objects.requireNonNull(snapshot).parentId()
+            == Objects.requireNonNull(parent.snapshot).snapshotId();
   }
 
   boolean changesScan(TableScan scan) {
     return changesByFilter.computeIfAbsent(
-        Arrays.asList(scan.getRead(), scan.schema(), scan.pruningPredicate(), scan.isChangeTarget()),
+        Arrays.asList(
+            scan.getRead(), scan.schema(), scan.pruningPredicate(), scan.isChangeTarget()),
         _ -> computeChange(scan));
   }
 
@@ -198,13 +215,16 @@ final class CommitNode implements DependencyGraph.Node {
                           scan));
     }
     return (target != null && scan.getRead().isChangedByDefinition(target))
-        || ((scan.getRead().readsMetadata() || !isCompaction(target)) && changesFilesSince(this, scan));
+        || ((scan.getRead().readsMetadata() || !isCompaction(target))
+            && changesFilesSince(this, scan));
   }
 
   /** A fast-forward also brings a snapshot to other branches than its writer's. */
   private boolean concernsBranches(TableScan scan, @Nullable TableTarget target) {
     Snapshot added = snapshot;
-    if (added != null && scan.getRead().branches().stream().anyMatch(branch -> history.isAncestor(added, branch))) {
+    if (added != null
+        && scan.getRead().branches().stream()
+            .anyMatch(branch -> history.isAncestor(added, branch))) {
       return true;
     }
     return target != null
@@ -229,7 +249,9 @@ final class CommitNode implements DependencyGraph.Node {
       TableMetadata table, @Nullable Snapshot before, @Nullable Snapshot after, TableScan scan) {
     return !history
         .loader
-        .<Boolean>tryRead(() -> new ReadValidator(history.loader.store(), table, before, after).hasSameFiles(scan))
+        .<Boolean>tryRead(
+            () ->
+                new ReadValidator(history.loader.store(), table, before, after).hasSameFiles(scan))
         .orElse(false);
   }
 
@@ -260,12 +282,18 @@ final class CommitNode implements DependencyGraph.Node {
         && (!modes.contains(WriteMode.OVERWRITE_PARTITIONS)
             || partitions
                 .get()
-                .flatMap(own -> other.partitions.get().map(theirs -> Sets.intersection(own, theirs).isEmpty()))
+                .flatMap(
+                    own ->
+                        other
+                            .partitions
+                            .get()
+                            .map(theirs -> Sets.intersection(own, theirs).isEmpty()))
                 .orElse(false));
   }
 
   private boolean changesRows(@Nullable TableTarget target) {
-    return changesDefinition(target) || !(isCompaction(target) || getMode(target) == WriteMode.ALTER);
+    return changesDefinition(target)
+        || !(isCompaction(target) || getMode(target) == WriteMode.ALTER);
   }
 
   private boolean changesDefinition(@Nullable TableTarget target) {
@@ -273,7 +301,8 @@ final class CommitNode implements DependencyGraph.Node {
       return precedingScan != null;
     }
     DefinitionChange change = target.change();
-    return target.mode().definesTable() || (change != null && change.changesRows(getBranch(target)));
+    return target.mode().definesTable()
+        || (change != null && change.changesRows(getBranch(target)));
   }
 
   private static String getBranch(@Nullable TableTarget target) {
@@ -293,7 +322,10 @@ final class CommitNode implements DependencyGraph.Node {
   private Optional<Set<String>> findPartitions() {
     TableTarget target = findTarget();
     TableMetadata table = preview.get().orElse(history.findTable());
-    Snapshot written = preview.get().isPresent() ? TableChanges.findLatestSnapshot(table, getBranch(target)) : snapshot;
+    Snapshot written =
+        preview.get().isPresent()
+            ? TableChanges.findLatestSnapshot(table, getBranch(target))
+            : snapshot;
     boolean hasWildcard =
         target != null
             && target.clearedPartitions().stream().flatMap(List::stream).anyMatch(Objects::isNull);
@@ -304,9 +336,14 @@ final class CommitNode implements DependencyGraph.Node {
         .loader
         .<Set<String>>tryRead(
             () ->
-                new ReadValidator(history.loader.store(), table, history.findSnapshot(written.parentId()), written)
+                new ReadValidator(
+                        history.loader.store(),
+                        table,
+                        history.findSnapshot(written.parentId()),
+                        written)
                     .collectChangedPartitions())
-        .filter(paths -> !paths.isEmpty() || target == null || target.clearedPartitions().isEmpty());
+        .filter(
+            paths -> !paths.isEmpty() || target == null || target.clearedPartitions().isEmpty());
   }
 
   private Optional<TableMetadata> stageCommit() {
@@ -314,6 +351,8 @@ final class CommitNode implements DependencyGraph.Node {
     return base == null || !isPending() || findTransaction() != history.loader.root()
         ? Optional.empty()
         : history.loader.tryRead(
-            () -> ReadValidator.previewCommit(history.loader.store(), history.rootRecord, history.location, base));
+            () ->
+                ReadValidator.previewCommit(
+                    history.loader.store(), history.rootRecord, history.location, base));
   }
 }

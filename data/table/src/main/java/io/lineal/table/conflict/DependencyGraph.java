@@ -1,16 +1,15 @@
 package io.lineal.table.conflict;
 
-import io.lineal.table.catalog.CatalogRegistry;
-import io.lineal.table.location.ExportVersions;
-import java.util.Optional;
-import io.lineal.table.catalog.CatalogNames;
-import io.lineal.table.catalog.IcebergViews;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.ViewRead;
 import io.lineal.core.table.ViewWrite;
 import io.lineal.storage.Store;
+import io.lineal.table.catalog.CatalogNames;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.IcebergViews;
+import io.lineal.table.location.ExportVersions;
 import io.lineal.table.location.SharedLoads;
 import io.lineal.transaction.TransactionRecord;
 import java.util.ArrayDeque;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,13 +54,17 @@ final class DependencyGraph {
 
   /**
    * @param endedUris the transactions that the root has just ended, whose owners may only be paused
-   * @param isFirstCheck false ignores outages and pending transactions, so that the caller never waits
+   * @param isFirstCheck false ignores outages and pending transactions, so that the caller never
+   *     waits
    */
-  DependencyGraph(Store store, TransactionRecord record, Set<String> endedUris, boolean isFirstCheck) {
+  DependencyGraph(
+      Store store, TransactionRecord record, Set<String> endedUris, boolean isFirstCheck) {
     this.endedUris = endedUris;
     this.record = record;
     this.root = new TransactionNode(record, record.inputs(), record.views(), null);
-    this.loader = new NodeLoader(store, root, isFirstCheck, isFirstCheck, new SharedLoads<>(), new SharedLoads<>());
+    this.loader =
+        new NodeLoader(
+            store, root, isFirstCheck, isFirstCheck, new SharedLoads<>(), new SharedLoads<>());
     root.scans.forEach(scan -> rootLocations.add(scan.getTableLocation()));
     root.targets.forEach(target -> rootLocations.add(target.location()));
   }
@@ -127,7 +131,11 @@ final class DependencyGraph {
         }
         for (String uri : transaction.laterUris) {
           // A pending one may have withdrawn, and is otherwise found by its announcements.
-          loader.ignoreOutages().findNode(uri).filter(later -> later.outcome != null).ifPresent(successors::add);
+          loader
+              .ignoreOutages()
+              .findNode(uri)
+              .filter(later -> later.outcome != null)
+              .ifPresent(successors::add);
         }
         yield successors;
       }
@@ -162,9 +170,7 @@ final class DependencyGraph {
     scans.forEach(scan -> locations.add(scan.getTableLocation()));
     for (TableScan scan : reader.scans) {
       if (scan.readsNestedExports()) {
-        nestedExports
-            .computeIfAbsent(scan.getTableLocation(), this::listNestedExports)
-            .stream()
+        nestedExports.computeIfAbsent(scan.getTableLocation(), this::listNestedExports).stream()
             .filter(locations::add)
             .forEach(uri -> scans.add(scan.describeExportRead(uri, 0)));
       }
@@ -174,7 +180,8 @@ final class DependencyGraph {
 
   private List<String> listNestedExports(String stagingUri) {
     return getLoader(stagingUri)
-        .<List<String>>tryRead(() -> ExportVersions.listNestedStagingUris(loader.store(), stagingUri))
+        .<List<String>>tryRead(
+            () -> ExportVersions.listNestedStagingUris(loader.store(), stagingUri))
         .orElse(List.of());
   }
 
@@ -201,8 +208,10 @@ final class DependencyGraph {
     NodeLoader viewLoader = node == root ? loader : loader.ignoreOutages();
     List<TransactionNode> users = new ArrayList<>(List.of(root));
     for (String rootUri : listViewRoots(uuid, version.announcementRoot())) {
-      Store.DirectoryListing listing = viewListings.computeIfAbsent(rootUri, viewLoader::listDirectory);
-      users.addAll(viewLoader.resolveAnnouncements(Announcements.selectWriters(listing, versionId)));
+      Store.DirectoryListing listing =
+          viewListings.computeIfAbsent(rootUri, viewLoader::listDirectory);
+      users.addAll(
+          viewLoader.resolveAnnouncements(Announcements.selectWriters(listing, versionId)));
       Announcements.selectReaderDirectories(listing, versionId + 1L)
           .forEach(uri -> users.addAll(viewLoader.listNodes(uri)));
     }
@@ -213,7 +222,9 @@ final class DependencyGraph {
         .filter(user -> !user.jobId.equals(node.jobId))
         .filter(
             user ->
-                user.views.writes().stream().anyMatch(isWrite.and(isSelectedWrite).and(write -> !isUnapplied(user, write)))
+                user.views.writes().stream()
+                        .anyMatch(
+                            isWrite.and(isSelectedWrite).and(write -> !isUnapplied(user, write)))
                     || user.views.reads().stream().anyMatch(isLaterRead.and(isSelectedRead)))
         .toList();
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads each announcement and transaction of one search once. Thread-safe.
  *
- * @param waitsForOutage true for the root's own tables. The root may have no route to those of other
- *     jobs, and could then never commit
+ * @param waitsForOutage true for the root's own tables. The root may have no route to those of
+ *     other jobs, and could then never commit
  */
 record NodeLoader(
     Store store,
@@ -46,9 +46,11 @@ record NodeLoader(
   Optional<TransactionNode> findNode(String transactionUri) {
     return transactionUri.equals(root.uri)
         ? Optional.of(root)
-        : nodes.loadOnce(
-            transactionUri, () -> tryRead(() -> TransactionNode.loadNode(store, transactionUri)))
-.filter(node -> includesPending || node.outcome != null);
+        : nodes
+            .loadOnce(
+                transactionUri,
+                () -> tryRead(() -> TransactionNode.loadNode(store, transactionUri)))
+            .filter(node -> includesPending || node.outcome != null);
   }
 
   Store.DirectoryListing listDirectory(String uri) {
@@ -62,7 +64,8 @@ record NodeLoader(
         directoryUri,
         () ->
             resolveAnnouncements(
-                this.<List<String>>tryRead(() -> Announcements.listAnnouncements(store, directoryUri))
+                this.<List<String>>tryRead(
+                        () -> Announcements.listAnnouncements(store, directoryUri))
                     .orElse(List.of())));
   }
 
@@ -75,7 +78,9 @@ record NodeLoader(
   private Optional<TransactionNode> resolveAnnouncement(String uri) {
     return nodes.loadOnce(
         uri,
-        () -> this.<String>tryRead(() -> Announcements.readTransactionUri(store, uri)).flatMap(this::findNode));
+        () ->
+            this.<String>tryRead(() -> Announcements.readTransactionUri(store, uri))
+                .flatMap(this::findNode));
   }
 
   static <T, R> List<R> mapConcurrently(

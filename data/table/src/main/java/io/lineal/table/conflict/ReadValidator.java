@@ -1,10 +1,6 @@
 package io.lineal.table.conflict;
 
-import io.lineal.table.catalog.CatalogRegistry;
-import io.lineal.table.catalog.CatalogTable;
 import com.google.common.collect.Sets;
-import io.lineal.core.table.TableUpdate;
-import io.lineal.transaction.TransactionRecord;
 import io.lineal.core.file.DeleteFile;
 import io.lineal.core.file.FileDeletes;
 import io.lineal.core.file.FileList;
@@ -14,7 +10,10 @@ import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
+import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.Store;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.TableChanges;
@@ -23,6 +22,7 @@ import io.lineal.table.scan.IcebergTable;
 import io.lineal.table.scan.PinnedSnapshot;
 import io.lineal.table.write.CommitRequest;
 import io.lineal.table.write.SnapshotWriter;
+import io.lineal.transaction.TransactionRecord;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -131,8 +131,8 @@ public final class ReadValidator {
   }
 
   /**
-   * Returns the table at {@code location} after the commit of {@code record}, without publishing it.
-   * The job's cleanup deletes the staged files, as after a lost race.
+   * Returns the table at {@code location} after the commit of {@code record}, without publishing
+   * it. The job's cleanup deletes the staged files, as after a lost race.
    */
   static TableMetadata previewCommit(
       Store store, TransactionRecord record, String location, TableMetadata base) {

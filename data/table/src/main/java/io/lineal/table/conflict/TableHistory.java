@@ -1,14 +1,14 @@
 package io.lineal.table.conflict;
 
-import io.lineal.table.catalog.CatalogRegistry;
-import io.lineal.table.iceberg.DefinitionChanges;
 import com.google.common.base.Suppliers;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.Store;
+import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.conflict.DependencyGraph.Node;
+import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.TableChanges;
@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,10 @@ final class TableHistory {
 
   /** A writer's announcement outlasts its commit, so the listing must precede the table's load. */
   TableHistory(
-      NodeLoader loader, TransactionRecord rootRecord, String location, @Nullable String catalogUrl) {
+      NodeLoader loader,
+      TransactionRecord rootRecord,
+      String location,
+      @Nullable String catalogUrl) {
     this.loader = loader;
     this.rootRecord = rootRecord;
     this.location = location;
@@ -61,10 +63,16 @@ final class TableHistory {
   private Optional<TableMetadata> loadTable(@Nullable String catalogUrl) {
     return loader
         .<TableMetadata>tryRead(
-            () -> CatalogRegistry.openTable(loader.store(), Objects.requireNonNullElse(catalogUrl, location)).loadMetadata())
+            () ->
+                CatalogRegistry.openTable(
+                        loader.store(), Objects.requireNonNullElse(catalogUrl, location))
+                    .loadMetadata())
         .filter(metadata -> !DefinitionChanges.isDropped(metadata))
         // After a swap of names, the URL leads to another table.
-        .filter(metadata -> catalogUrl == null || TableLocations.isSameDirectory(location, metadata.location()));
+        .filter(
+            metadata ->
+                catalogUrl == null
+                    || TableLocations.isSameDirectory(location, metadata.location()));
   }
 
   boolean exists() {
@@ -88,7 +96,9 @@ final class TableHistory {
   }
 
   @Nullable Snapshot findSnapshot(@Nullable Long snapshotId) {
-    return snapshotId == null ? null : table.get().map(metadata -> metadata.snapshot(snapshotId)).orElse(null);
+    return snapshotId == null
+        ? null
+        : table.get().map(metadata -> metadata.snapshot(snapshotId)).orElse(null);
   }
 
   List<String> listMetadataTransactions() {
@@ -156,7 +166,9 @@ final class TableHistory {
   }
 
   private static boolean hasExpiredSnapshot(TableMetadata metadata, long number) {
-    return metadata.snapshots().stream().filter(snapshot -> snapshot.sequenceNumber() > number).count()
+    return metadata.snapshots().stream()
+            .filter(snapshot -> snapshot.sequenceNumber() > number)
+            .count()
         < metadata.lastSequenceNumber() - number;
   }
 
@@ -192,7 +204,9 @@ final class TableHistory {
       directoryUris.forEach(uri -> readers.addAll(loader.listNodes(uri)));
     }
     List<CommitNode> laterCommits =
-        commits.values().stream().filter(later -> isUnvisited.test(later) && later.mayFollow(commit)).toList();
+        commits.values().stream()
+            .filter(later -> isUnvisited.test(later) && later.mayFollow(commit))
+            .toList();
     loadTransactions(laterCommits);
     for (CommitNode later : laterCommits) {
       if (!later.commutesWith(commit)) {
@@ -201,7 +215,9 @@ final class TableHistory {
       Optional.ofNullable(later.findTransaction()).ifPresent(readers::add);
     }
     readers.stream()
-        .filter(reader -> isUnvisited.test(reader) && reader.scans.stream().anyMatch(commit::isObservedBy))
+        .filter(
+            reader ->
+                isUnvisited.test(reader) && reader.scans.stream().anyMatch(commit::isObservedBy))
         .forEach(successors::add);
     return successors;
   }
@@ -219,7 +235,9 @@ final class TableHistory {
         .toList();
   }
 
-  /** Returns nothing for a writer that has announced itself after the load, and so checks itself. */
+  /**
+   * Returns nothing for a writer that has announced itself after the load, and so checks itself.
+   */
   List<CommitNode> listCommits(TransactionNode writer) {
     loadCommits(null, Long.MAX_VALUE, false);
     if (writer.outcome != null) {
@@ -235,7 +253,8 @@ final class TableHistory {
     if (loadedKeys.add("")) {
       for (Snapshot snapshot : metadata == null ? List.<Snapshot>of() : metadata.snapshots()) {
         CommitNode commit = CommitNode.describeSnapshot(this, snapshot);
-        commits.put(Objects.requireNonNullElse(commit.transactionUri, "#" + snapshot.snapshotId()), commit);
+        commits.put(
+            Objects.requireNonNullElse(commit.transactionUri, "#" + snapshot.snapshotId()), commit);
       }
       writers.forEach(this::addWriter);
       addWriter(loader.root());
@@ -265,7 +284,8 @@ final class TableHistory {
     }
     long lastNumber = table.get().map(TableMetadata::lastSequenceNumber).orElse(Long.MAX_VALUE);
     for (TableCommit commit : writer.outcome.commits()) {
-      if (commit.isTo(target) && (!isCurrent(commit.tableUuid()) || commit.sequenceNumber() <= lastNumber)) {
+      if (commit.isTo(target)
+          && (!isCurrent(commit.tableUuid()) || commit.sequenceNumber() <= lastNumber)) {
         commits.put(writer.uri, CommitNode.describeOutcome(this, writer, commit));
       }
     }
@@ -287,7 +307,9 @@ final class TableHistory {
   }
 
   boolean isAncestor(Snapshot snapshot, String branch) {
-    return ancestorIdsByBranch.computeIfAbsent(branch, this::collectAncestorIds).contains(snapshot.snapshotId());
+    return ancestorIdsByBranch
+        .computeIfAbsent(branch, this::collectAncestorIds)
+        .contains(snapshot.snapshotId());
   }
 
   private Set<Long> collectAncestorIds(String branch) {

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A committed or pending transaction in the {@link DependencyGraph}. Its scans lack their files. */
+/**
+ * A committed or pending transaction in the {@link DependencyGraph}. Its scans lack their files.
+ */
 final class TransactionNode implements DependencyGraph.Node {
   final String uri;
   final String id;
@@ -26,7 +28,10 @@ final class TransactionNode implements DependencyGraph.Node {
   final @Nullable Outcome outcome;
 
   TransactionNode(
-      TransactionRecord record, List<TableScan> inputs, ViewAccess views, @Nullable Outcome outcome) {
+      TransactionRecord record,
+      List<TableScan> inputs,
+      ViewAccess views,
+      @Nullable Outcome outcome) {
     List<String> uris = record.job().transactionUris();
     this.uri = record.getUri();
     this.id = record.getId();

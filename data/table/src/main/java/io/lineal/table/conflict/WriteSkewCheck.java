@@ -1,18 +1,14 @@
 package io.lineal.table.conflict;
 
-import java.util.Map;
-import io.lineal.core.table.TableTarget;
-import io.lineal.table.iceberg.MarkerProperties;
-import org.apache.iceberg.DataOperations;
-import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.TableMetadata;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.TableScan;
+import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.ViewWrite;
 import io.lineal.storage.OptionalAccess;
 import io.lineal.storage.Store;
 import io.lineal.table.conflict.DependencyGraph.Node;
+import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.transaction.Marker;
 import io.lineal.transaction.Transaction;
 import io.lineal.transaction.TransactionContext;
@@ -20,8 +16,12 @@ import io.lineal.transaction.TransactionDirectory;
 import io.lineal.transaction.TransactionRecord;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,9 @@ public final class WriteSkewCheck {
     // Each round ends a transaction of the cycle, whose files the next round can compare.
     for (List<Node> cycle = findCycle(); !cycle.isEmpty(); cycle = findCycle()) {
       List<TransactionNode> pending =
-          listOtherTransactions(record, cycle).stream().filter(node -> node.outcome == null && !endedUris.contains(node.uri)).toList();
+          listOtherTransactions(record, cycle).stream()
+              .filter(node -> node.outcome == null && !endedUris.contains(node.uri))
+              .toList();
       if (pending.isEmpty()) {
         withdrawAnnouncements();
         throw createConflict(record, cycle);
@@ -69,8 +71,8 @@ public final class WriteSkewCheck {
   }
 
   /**
-   * A transaction without announcements searches nothing, and can commit to {@code target} after the
-   * check of {@code record}. That one then loses the race, and searches again for its new base,
+   * A transaction without announcements searches nothing, and can commit to {@code target} after
+   * the check of {@code record}. That one then loses the race, and searches again for its new base,
    * {@code table}. Other pending transactions search for themselves.
    */
   public static void recheckTransaction(
@@ -78,7 +80,9 @@ public final class WriteSkewCheck {
     long knownNumber = target.base() == null ? 0 : target.base().lastSequenceNumber();
     if (Announcements.isAnnounced(record)
         && table.snapshots().stream()
-            .anyMatch(snapshot -> snapshot.sequenceNumber() > knownNumber && mayCloseCycle(snapshot, target))) {
+            .anyMatch(
+                snapshot ->
+                    snapshot.sequenceNumber() > knownNumber && mayCloseCycle(snapshot, target))) {
       List<Node> cycle = new DependencyGraph(store, record, Set.of(), false).findCycle();
       if (!cycle.isEmpty()) {
         throw createConflict(record, cycle);
@@ -99,7 +103,8 @@ public final class WriteSkewCheck {
     return new DependencyGraph(store, record, endedUris, true).findCycle();
   }
 
-  private static List<TransactionNode> listOtherTransactions(TransactionRecord record, List<Node> cycle) {
+  private static List<TransactionNode> listOtherTransactions(
+      TransactionRecord record, List<Node> cycle) {
     return cycle.stream()
         .map(WriteSkewCheck::findTransaction)
         .filter(Objects::nonNull)
@@ -128,7 +133,8 @@ public final class WriteSkewCheck {
       }
       throw new LinealException(
           ErrorCode.STORE_UNAVAILABLE,
-          "Job %s is committing to a table or a view that this job has read".formatted(first.jobId));
+          "Job %s is committing to a table or a view that this job has read"
+              .formatted(first.jobId));
     }
   }
 
@@ -157,6 +163,9 @@ public final class WriteSkewCheck {
                 record.updates().isEmpty() ? "the views" : "the tables " + record.listTableNames(),
                 writer == null ? "another writer" : "job " + writer.jobId,
                 input,
-                listOtherTransactions(record, cycle).stream().map(node -> node.jobId).distinct().toList()));
+                listOtherTransactions(record, cycle).stream()
+                    .map(node -> node.jobId)
+                    .distinct()
+                    .toList()));
   }
 }

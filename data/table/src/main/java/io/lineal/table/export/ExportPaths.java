@@ -1,6 +1,5 @@
 package io.lineal.table.export;
 
-import io.lineal.table.location.ExportDirectory;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.lineal.core.error.ErrorCode;
@@ -10,6 +9,7 @@ import io.lineal.core.table.OutputFiles;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.OutputManifests;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.write.CommitRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package io.lineal.table.export;
 
-import io.lineal.table.location.ExportDirectory;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import io.lineal.core.concurrent.ParallelTasks;
@@ -17,6 +16,7 @@ import io.lineal.storage.file.DirectoryExchange;
 import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.expiry.SnapshotExpiry;
+import io.lineal.table.location.ExportDirectory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;

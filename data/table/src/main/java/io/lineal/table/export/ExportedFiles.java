@@ -1,6 +1,5 @@
 package io.lineal.table.export;
 
-import io.lineal.table.location.ExportDirectory;
 import io.lineal.core.file.ExportFormat;
 import io.lineal.format.export.ExportFiles;
 import io.lineal.storage.Store;
@@ -8,6 +7,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.MarkerProperties;
+import io.lineal.table.location.ExportDirectory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;

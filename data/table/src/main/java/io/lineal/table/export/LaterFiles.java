@@ -1,6 +1,5 @@
 package io.lineal.table.export;
 
-import io.lineal.table.location.ExportDirectory;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.ExportFormat;
@@ -8,6 +7,7 @@ import io.lineal.core.table.Volume;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.transaction.TransactionDirectory;
 import java.util.HashSet;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.lineal.table.export;
 
-import io.lineal.table.location.ExportVersions;
-import io.lineal.table.location.ExportDirectory;
-import io.lineal.storage.OptionalAccess;
 import com.google.common.primitives.Longs;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.ExportFormat;
+import io.lineal.storage.OptionalAccess;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
+import io.lineal.table.location.ExportDirectory;
+import io.lineal.table.location.ExportVersions;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.TransactionDirectory;
 import java.nio.charset.StandardCharsets;
@@ -116,7 +116,10 @@ public final class NestedExports {
     Stream<Store.ObjectInfo> parentObjects =
         destination.listParents().stream()
             .map(parent -> parent.getStagingUri() + ANNOUNCEMENTS)
-            .flatMap(uri -> OptionalAccess.<List<Store.ObjectInfo>>tryRead(() -> store.listObjects(uri)).stream())
+            .flatMap(
+                uri ->
+                    OptionalAccess.<List<Store.ObjectInfo>>tryRead(() -> store.listObjects(uri))
+                        .stream())
             .flatMap(List::stream);
     return Stream.concat(parentObjects, destination.streamObjects())
         .map(Store.ObjectInfo::uri)

@@ -1,9 +1,9 @@
 package io.lineal.table.export;
 
-import io.lineal.table.location.ExportDirectory;
 import com.google.common.hash.Hashing;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import io.lineal.table.location.ExportDirectory;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.nio.charset.StandardCharsets;

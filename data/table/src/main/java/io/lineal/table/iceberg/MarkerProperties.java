@@ -24,7 +24,10 @@ public final class MarkerProperties {
   /** Identifies a commit in its snapshot, in case another engine replaces all table properties. */
   public static final String SUMMARY_PROPERTY = "lineal.transaction-id";
 
-  /** In the summary of a snapshot whose job has a submission key, or can be part of a dependency cycle. */
+  /**
+   * In the summary of a snapshot whose job has a submission key, or can be part of a dependency
+   * cycle.
+   */
   public static final String URI_PROPERTY = "lineal.transaction-uri";
 
   static final String KEY_PROPERTY = "lineal.key-sha256";
@@ -72,7 +75,9 @@ public final class MarkerProperties {
 
   /** These identify commits, and so outlast the table's history. */
   public static boolean isTransactionProperty(String key) {
-    return key.startsWith(PREFIX) || key.equals(LAST_TRANSACTION_PROPERTY) || key.equals(METADATA_TRANSACTIONS_PROPERTY);
+    return key.startsWith(PREFIX)
+        || key.equals(LAST_TRANSACTION_PROPERTY)
+        || key.equals(METADATA_TRANSACTIONS_PROPERTY);
   }
 
   /** Omits the markers that were copied from another table. */

@@ -1,16 +1,16 @@
 package io.lineal.table.location;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.lineal.core.table.TableScan;
 import com.google.common.primitives.Longs;
+import io.lineal.core.table.TableScan;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.OptionalAccess;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Finds the exports that a read of plain files observes, which makes it a read of a version. */
@@ -23,9 +23,9 @@ public final class ExportVersions {
   private ExportVersions() {}
 
   /**
-   * Returns the {@link TableScan#EXPORT_PREFIX} options for each directory whose export would change
-   * the files of {@code patterns}: their own, their parents and their partitions. Call it before the
-   * listing of those files.
+   * Returns the {@link TableScan#EXPORT_PREFIX} options for each directory whose export would
+   * change the files of {@code patterns}: their own, their parents and their partitions. Call it
+   * before the listing of those files.
    */
   public static Map<String, String> createScanOptions(Store store, List<String> patterns) {
     List<ExportDirectory> directories =
@@ -33,7 +33,10 @@ public final class ExportVersions {
             .map(Globs::removeWildcardSegments)
             .map(uri -> isFile(uri, patterns.size()) ? uri.substring(0, uri.lastIndexOf('/')) : uri)
             .distinct()
-            .map(uri -> new ExportDirectory(store, TableLocations.resolveLinks(Globs.unescapeText(uri))))
+            .map(
+                uri ->
+                    new ExportDirectory(
+                        store, TableLocations.resolveLinks(Globs.unescapeText(uri))))
             .filter(ExportDirectory::isBelowRoot)
             .toList();
     Map<String, String> options = new TreeMap<>();
@@ -48,10 +51,13 @@ public final class ExportVersions {
       options.put(TableScan.NESTED_EXPORTS_PREFIX + directory.getStagingUri(), "true");
       startRequest.accept(directory);
       directory.listParents().forEach(startRequest);
-      listings.add(BackgroundRequest.start(directory.uri(), () -> listNestedDirectories(directory)));
+      listings.add(
+          BackgroundRequest.start(directory.uri(), () -> listNestedDirectories(directory)));
     }
     listings.forEach(listing -> listing.awaitResult().forEach(startRequest));
-    numbers.forEach((uri, number) -> options.put(TableScan.EXPORT_PREFIX + uri, number.awaitResult().toString()));
+    numbers.forEach(
+        (uri, number) ->
+            options.put(TableScan.EXPORT_PREFIX + uri, number.awaitResult().toString()));
     return options;
   }
 
@@ -59,7 +65,10 @@ public final class ExportVersions {
   public static void registerInParents(ExportDirectory destination) {
     for (ExportDirectory parent : destination.listParents()) {
       String uri =
-          parent.getStagingUri() + NESTED_DIRECTORY + destination.uri().substring(parent.uri().length()) + ENTRY_NAME;
+          parent.getStagingUri()
+              + NESTED_DIRECTORY
+              + destination.uri().substring(parent.uri().length())
+              + ENTRY_NAME;
       OptionalAccess.tryRun(() -> destination.store().putObject(uri, List.of()));
     }
   }
@@ -83,7 +92,8 @@ public final class ExportVersions {
 
   /** Credentials for a directory need not permit a listing beside it. */
   private static Stream<String> streamObjectUris(Store store, String directoryUri) {
-    return OptionalAccess.<List<Store.ObjectInfo>>tryRead(() -> store.listObjects(directoryUri)).stream()
+    return OptionalAccess.<List<Store.ObjectInfo>>tryRead(() -> store.listObjects(directoryUri))
+        .stream()
         .flatMap(List::stream)
         .map(Store.ObjectInfo::uri);
   }

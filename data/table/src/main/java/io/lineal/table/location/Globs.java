@@ -23,7 +23,9 @@ public final class Globs {
     return WILDCARD.matcher(ESCAPED_CHARACTER.matcher(pattern).replaceAll("")).find();
   }
 
-  /** Returns the directory before the first segment that may have a wildcard, or {@code pattern}. */
+  /**
+   * Returns the directory before the first segment that may have a wildcard, or {@code pattern}.
+   */
   public static String removeWildcardSegments(String pattern) {
     return pattern.replaceFirst("/[^/]*[*?\\[{].*", "");
   }

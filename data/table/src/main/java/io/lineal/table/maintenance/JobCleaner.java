@@ -1,7 +1,5 @@
 package io.lineal.table.maintenance;
 
-import io.lineal.storage.OptionalAccess;
-import io.lineal.table.location.ExportDirectory;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
@@ -10,6 +8,7 @@ import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
 import io.lineal.storage.ObjectChangedException;
+import io.lineal.storage.OptionalAccess;
 import io.lineal.storage.Store;
 import io.lineal.storage.StoreErrors;
 import io.lineal.storage.Uris;
@@ -20,6 +19,7 @@ import io.lineal.table.commit.IcebergCatalog;
 import io.lineal.table.conflict.Announcements;
 import io.lineal.table.iceberg.OutputManifests;
 import io.lineal.table.location.CircuitBreaker;
+import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.write.ConsistencyRecord;
 import io.lineal.table.write.JobSnapshots;
 import io.lineal.table.write.RecordCopies;
@@ -99,7 +99,9 @@ public final class JobCleaner {
         job.targets().stream().collect(Collectors.groupingBy(TableTarget::dataLocation)).values();
     int deletedCount = cleanGroups(groups, group -> deleteUnusedFiles(job, transactions, group));
     if (job.logState() != LogState.SUCCEEDED) {
-      job.transactionUris().forEach(uri -> OptionalAccess.tryRun(() -> Announcements.removeAbortedReads(store, uri)));
+      job.transactionUris()
+          .forEach(
+              uri -> OptionalAccess.tryRun(() -> Announcements.removeAbortedReads(store, uri)));
     }
     transactions.deleteAbortedTransactions(job.hasNoOtherLeader());
     return deletedCount + cleanGroups(groups, group -> cleanDirectories(job, transactions, group));
@@ -205,7 +207,11 @@ public final class JobCleaner {
 
   private int cleanDirectories(Job job, JobTransactions transactions, List<TableTarget> targets) {
     targets.stream()
-        .filter(target -> target.existedAtSubmit() || job.transactionUris().size() > 1 || ExportDirectory.isExport(store, target))
+        .filter(
+            target ->
+                target.existedAtSubmit()
+                    || job.transactionUris().size() > 1
+                    || ExportDirectory.isExport(store, target))
         .forEach(
             target ->
                 Announcements.removeWrites(

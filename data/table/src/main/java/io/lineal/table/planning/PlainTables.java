@@ -1,6 +1,5 @@
 package io.lineal.table.planning;
 
-import io.lineal.table.location.ExportVersions;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
@@ -16,6 +15,7 @@ import io.lineal.table.files.ReadableSample;
 import io.lineal.table.files.StoredListing;
 import io.lineal.table.files.TableListing;
 import io.lineal.table.iceberg.MetadataFiles;
+import io.lineal.table.location.ExportVersions;
 import io.lineal.table.location.SharedLoads;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.scan.TableResolver;

@@ -1,6 +1,5 @@
 package io.lineal.table.planning;
 
-import io.lineal.table.location.Globs;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.ExportFormat;
@@ -16,11 +15,12 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.catalog.CatalogTable;
-import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.Manifests;
 import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.iceberg.WritePlanner;
+import io.lineal.table.location.ExportDirectory;
+import io.lineal.table.location.Globs;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.location.TableLocations;
 import java.util.ArrayList;

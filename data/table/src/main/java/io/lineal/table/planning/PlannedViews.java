@@ -115,7 +115,8 @@ final class PlannedViews implements Metastore.Views {
                 String.join(".", entry.identifier()),
                 base,
                 entry.planned() == null ? null : entry.planned().digestQuery(),
-                findAnnouncementRoot(entry), null));
+                findAnnouncementRoot(entry),
+                null));
       }
     }
     return new ViewAccess(List.copyOf(reads), List.copyOf(writes));

@@ -1,6 +1,5 @@
 package io.lineal.table.scan;
 
-import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.FileDeletes;
@@ -21,6 +20,7 @@ import io.lineal.table.files.ReadableSample;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.NameMappings;
 import io.lineal.table.iceberg.RetypedFields;
 import java.time.ZoneOffset;
@@ -200,7 +200,10 @@ public final class IcebergTable implements Catalog.Table {
                 : null,
             null)
         .withBranches(branches)
-.withVersion(metadata.uuid(), metadata.lastSequenceNumber(), MarkerProperties.findMetadataTransactions(metadata));
+        .withVersion(
+            metadata.uuid(),
+            metadata.lastSequenceNumber(),
+            MarkerProperties.findMetadataTransactions(metadata));
   }
 
   /** {@code selector} gets each file that may match, on several threads, and must not keep it. */

@@ -1,6 +1,5 @@
 package io.lineal.table.scan;
 
-import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
@@ -15,6 +14,7 @@ import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.IcebergValues;
 import io.lineal.table.iceberg.Manifests;
+import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.Relocation;
 import io.lineal.table.iceberg.StoreFileIO;
 import java.io.IOException;
@@ -199,6 +199,9 @@ public final class MetadataTable implements Catalog.Table {
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
     return file.createScan(name, location, columns, pruningPredicate)
         .markAsMetadata(read)
-.withVersion(metadata.uuid(), metadata.lastSequenceNumber(), MarkerProperties.findMetadataTransactions(metadata));
+        .withVersion(
+            metadata.uuid(),
+            metadata.lastSequenceNumber(),
+            MarkerProperties.findMetadataTransactions(metadata));
   }
 }

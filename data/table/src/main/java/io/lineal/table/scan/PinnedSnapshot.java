@@ -34,7 +34,9 @@ public record PinnedSnapshot(@Nullable Snapshot snapshot, Schema schema, List<St
       case TableVersion.Time(Instant time) -> {
         PinnedSnapshot pinned = resolveId(name, table, findId(name, table, time));
         // Later commits change what a time in the future selects.
-        yield time.isAfter(Instant.now()) ? new PinnedSnapshot(pinned.snapshot(), pinned.schema()) : pinned;
+        yield time.isAfter(Instant.now())
+            ? new PinnedSnapshot(pinned.snapshot(), pinned.schema())
+            : pinned;
       }
       case TableVersion.Reference(String refName) -> {
         SnapshotRef ref = table.ref(refName);

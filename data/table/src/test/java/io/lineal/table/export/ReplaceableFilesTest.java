@@ -2,9 +2,9 @@ package io.lineal.table.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.table.location.ExportDirectory;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
+import io.lineal.table.location.ExportDirectory;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

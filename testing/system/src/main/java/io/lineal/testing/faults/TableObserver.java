@@ -1,9 +1,9 @@
 package io.lineal.testing.faults;
 
-import io.lineal.core.table.TableScan;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.Volume;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -237,7 +237,9 @@ final class TableObserver {
         && outcome.isCommitted()
         && Stream.concat(
                 record.updates().stream().map(update -> update.target().location()),
-                record.inputs().stream().flatMap(TableScan::streamReads).map(TableScan::getTableLocation))
+                record.inputs().stream()
+                    .flatMap(TableScan::streamReads)
+                    .map(TableScan::getTableLocation))
             .map(JobLayout::getAnnouncementArchive)
             .anyMatch(archiveUri -> uri.startsWith(archiveUri + "/"));
   }

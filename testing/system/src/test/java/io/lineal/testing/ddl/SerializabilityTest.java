@@ -63,7 +63,9 @@ class SerializabilityTest extends CatalogFixture {
     void applyWrites(Set<Row> rows, List<Long> sums) {
       for (Write write : writes) {
         if (write.mode() != Mode.APPEND) {
-          rows.removeIf(new Range(write.table(), write.mode() == Mode.OVERWRITE ? ALL_DAYS : write.day())::contains);
+          rows.removeIf(
+              new Range(write.table(), write.mode() == Mode.OVERWRITE ? ALL_DAYS : write.day())
+                  ::contains);
         }
         rows.add(new Row(write.table(), write.day(), writer, sums.stream().reduce(0L, Long::sum)));
       }
@@ -75,7 +77,11 @@ class SerializabilityTest extends CatalogFixture {
               ? "SELECT 0L AS observed"
               : reads.stream()
                   .map(Range::formatScan)
-                  .collect(Collectors.joining(" UNION ALL ", "SELECT coalesce(sum(writer), 0) AS observed FROM (", ")"));
+                  .collect(
+                      Collectors.joining(
+                          " UNION ALL ",
+                          "SELECT coalesce(sum(writer), 0) AS observed FROM (",
+                          ")"));
       StringBuilder script = new StringBuilder("CREATE TEMPORARY VIEW input AS " + query);
       for (Write write : writes) {
         String template =
@@ -91,7 +97,8 @@ class SerializabilityTest extends CatalogFixture {
     }
   }
 
-  private record PlannedJob(List<Long> sums, CountDownLatch release, CompletableFuture<String> error) {}
+  private record PlannedJob(
+      List<Long> sums, CountDownLatch release, CompletableFuture<String> error) {}
 
   private static final class Counts {
     int commits;
@@ -129,7 +136,9 @@ class SerializabilityTest extends CatalogFixture {
     createNamespace();
     runJob(
         formatForTables(
-            "CREATE TABLE t%1$d (writer BIGINT, observed BIGINT, day INT) PARTITIONED BY (day) " + properties, "; "));
+            "CREATE TABLE t%1$d (writer BIGINT, observed BIGINT, day INT) PARTITIONED BY (day) "
+                + properties,
+            "; "));
     Random random = new Random(seed * 7919L);
     // A job's first event is its planning, and its second one its commit.
     List<Job> events = new ArrayList<>();
@@ -167,16 +176,23 @@ class SerializabilityTest extends CatalogFixture {
         counts.acyclicRefusals += isSerializable ? 1 : 0;
       }
     }
-    assertThat(readRows(formatForTables("SELECT %1$d, day, writer, observed FROM t%1$d", " UNION ALL ")))
+    assertThat(
+            readRows(
+                formatForTables("SELECT %1$d, day, writer, observed FROM t%1$d", " UNION ALL ")))
         .as("Seed %d", seed)
         .containsExactlyInAnyOrderElementsOf(
             rows.stream()
-                .map(row -> "%d|%d|%d|%d".formatted(row.table(), row.day(), row.writer(), row.observed()))
+                .map(
+                    row ->
+                        "%d|%d|%d|%d"
+                            .formatted(row.table(), row.day(), row.writer(), row.observed()))
                 .toList());
   }
 
   private static String formatForTables(String template, String separator) {
-    return IntStream.range(0, TABLE_COUNT).mapToObj(template::formatted).collect(Collectors.joining(separator));
+    return IntStream.range(0, TABLE_COUNT)
+        .mapToObj(template::formatted)
+        .collect(Collectors.joining(separator));
   }
 
   private static Job generateJob(Random random, long writer) {
@@ -187,7 +203,8 @@ class SerializabilityTest extends CatalogFixture {
     List<Write> writes = new ArrayList<>();
     int firstTable = random.nextInt(TABLE_COUNT);
     // The second statement would read the row of the first.
-    boolean mayWriteTwice = reads.stream().noneMatch(range -> range.table() == (firstTable + 1) % TABLE_COUNT);
+    boolean mayWriteTwice =
+        reads.stream().noneMatch(range -> range.table() == (firstTable + 1) % TABLE_COUNT);
     for (int offset = random.nextInt(3) == 0 && mayWriteTwice ? 1 : 0; offset >= 0; offset--) {
       Mode mode = random.nextInt(3) > 0 ? Mode.APPEND : Mode.values()[1 + random.nextInt(2)];
       writes.add(new Write((firstTable + offset) % TABLE_COUNT, 1 + random.nextInt(2), mode));
@@ -205,7 +222,8 @@ class SerializabilityTest extends CatalogFixture {
           Uninterruptibles.awaitUninterruptibly(release);
         };
     CompletableFuture<String> error =
-        CompletableFuture.supplyAsync(() -> runPausedJob(job, pause), Thread.ofPlatform().daemon()::start);
+        CompletableFuture.supplyAsync(
+            () -> runPausedJob(job, pause), Thread.ofPlatform().daemon()::start);
     CompletableFuture.anyOf(planning, error).join();
     return new PlannedJob(job.readWriters(rows), release, error);
   }
