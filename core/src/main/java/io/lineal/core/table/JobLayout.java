@@ -1,6 +1,5 @@
 package io.lineal.core.table;
 
-import io.lineal.core.task.ExecutionId;
 import java.text.ParsePosition;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -43,7 +42,7 @@ public final class JobLayout {
   private static final String RESULTS = "/results";
   private static final String SPLITS = "/splits";
   private static final Pattern CHECKPOINT_NAME =
-      Pattern.compile("/stage-\\d+-execution-(\\d+)-(\\d+)-part-\\d+\\.segment(\\.\\d+)?$");
+      Pattern.compile("/stage-\\d+-execution-(\\d+-\\d+)-part-\\d+\\.segment(\\.\\d+)?$");
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][\\w-]*");
 
   private static final DateTimeFormatter JOB_ID_PREFIX =
@@ -137,16 +136,14 @@ public final class JobLayout {
   }
 
   /** Returns the name of one object of a segment's checkpoint. A second name has a suffix. */
-  public static String formatCheckpointName(int stageId, ExecutionId execution, long part) {
-    return "stage-" + stageId + "-execution-" + execution + "-part-" + part + ".segment";
+  public static String formatCheckpointName(int stageId, String executionId, long part) {
+    return "stage-" + stageId + "-execution-" + executionId + "-part-" + part + ".segment";
   }
 
-  /** Returns the execution whose checkpoint includes the object, if it is part of one. */
-  public static Optional<ExecutionId> findCheckpointExecution(String uri) {
+  /** Returns the id of the execution whose checkpoint includes the object, if it is part of one. */
+  public static Optional<String> findCheckpointExecution(String uri) {
     Matcher name = CHECKPOINT_NAME.matcher(uri);
-    return name.find()
-        ? Optional.of(new ExecutionId(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
-        : Optional.empty();
+    return name.find() ? Optional.of(name.group(1)) : Optional.empty();
   }
 
   /** Returns the directory in which releases up to 0.2.0 kept all of a job's checkpoints. */

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Makes one cleanup pass over an ended job. */
 public final class CleanupTasks {
@@ -124,7 +125,8 @@ public final class CleanupTasks {
   /** Lists the directories, because a cancelled or failed upload leaves some of its objects. */
   public void deleteCheckpoints(Command.DeleteCheckpoints command) {
     JobSubmission job = command.job();
-    Set<ExecutionId> executionIds = Set.copyOf(command.executionIds());
+    Set<String> executionIds =
+        command.executionIds().stream().map(ExecutionId::toString).collect(Collectors.toSet());
     try {
       originalState.checkInactive(job.attachment(), job.rootUri());
       for (String directoryUri :

@@ -250,6 +250,7 @@ public final class Checkpoints {
     long hash = (id.executionId().sequence() * 0x9E3779B97F4A7C15L) >>> 33;
     String directory = directories.get((int) ((hash + part) % directories.size()));
     return Uris.resolveUri(
-        directory, JobLayout.formatCheckpointName(id.stage().stageId(), id.executionId(), part));
+        directory,
+        JobLayout.formatCheckpointName(id.stage().stageId(), id.executionId().toString(), part));
   }
 }
