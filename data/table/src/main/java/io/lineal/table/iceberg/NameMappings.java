@@ -1,6 +1,7 @@
 package io.lineal.table.iceberg;
 
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,9 +23,29 @@ public final class NameMappings {
 
   /** Refuses a schema in which a rename has broken the match. */
   public static void checkReadable(String name, TableMetadata table, Schema schema) {
+    Map<Integer, String> problems = findProblems(table, schema);
+    if (!problems.isEmpty()) {
+      throw createException(name, "maps " + problems.values().iterator().next());
+    }
+  }
+
+  /** Refuses an alteration after which {@link #checkReadable} would refuse one more column. */
+  static void checkStaysReadable(String name, TableMetadata before, TableMetadata after) {
+    Map<Integer, String> problems = findProblems(after, after.schema());
+    problems.keySet().removeAll(findProblems(before, before.schema()).keySet());
+    if (!problems.isEmpty()) {
+      throw createException(
+          name,
+          "would become unreadable, because it would map " + problems.values().iterator().next());
+    }
+  }
+
+  /** Describes, by field id, each field that a scan cannot match by its name. */
+  private static Map<Integer, String> findProblems(TableMetadata table, Schema schema) {
+    Map<Integer, String> problems = new LinkedHashMap<>();
     NameMapping mapping = findMapping(table);
     if (mapping == null) {
-      return;
+      return problems;
     }
     Set<Integer> ambiguousIds = findAmbiguousIds(mapping.asMappedFields());
     IcebergSchemas.indexFields(schema)
@@ -32,18 +53,17 @@ public final class NameMappings {
             (path, field) -> {
               MappedField mapped = mapping.find(field.fieldId());
               if (ambiguousIds.contains(field.fieldId())) {
-                throw createException(
-                    name,
-                    "maps the name of column %s, in another letter case, to another column of imported files"
+                problems.put(
+                    field.fieldId(),
+                    "the name of column %s, in another letter case, to another column of imported files"
                         .formatted(path));
-              }
-              if (mapped != null && !mapped.names().equals(Set.of(field.name()))) {
-                throw createException(
-                    name,
-                    "maps column %s of imported files to the names %s"
-                        .formatted(path, mapped.names()));
+              } else if (mapped != null && !mapped.names().equals(Set.of(field.name()))) {
+                problems.put(
+                    field.fieldId(),
+                    "column %s of imported files to the names %s".formatted(path, mapped.names()));
               }
             });
+    return problems;
   }
 
   /** Returns the fields that have the name of an earlier one, as after CREATE OR REPLACE. */

@@ -68,6 +68,7 @@ public final class TableAlterer {
     }
     if (!(alteration instanceof TableAlteration.ChangeProperties)) {
       NameMappings.checkNamesKept(name, metadata, alterer.operations.current());
+      NameMappings.checkStaysReadable(name, metadata, alterer.operations.current());
     }
     return alterer.operations.current();
   }

@@ -186,6 +186,33 @@ class ColumnIdentityTest extends CatalogFixture {
     assertThat(readRows("TABLE t.branch_b")).containsExactly("3|null");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE t RENAME COLUMN price TO amount",
+        "ALTER TABLE t RENAME COLUMN price TO PRICE",
+        "ALTER TABLE t ADD COLUMN s STRUCT<a: INT>; ALTER TABLE t RENAME COLUMN s.a TO b",
+        "ALTER TABLE t DROP COLUMN price; ALTER TABLE t ADD COLUMN PRICE INT"
+      })
+  void alterationThatWouldMakeImportedFilesUnreadableIsRefused(String statements)
+      throws IOException {
+    importExport();
+
+    assertFailure(statements, ErrorCode.TABLE_UNSUPPORTED, "would become unreadable");
+    assertThat(readRows("SELECT price, cost FROM t")).containsExactly("10|3");
+  }
+
+  @Test
+  void rewrittenImportedFilesPermitARename() throws IOException {
+    importExport();
+
+    runJob("INSERT OVERWRITE t TABLE t");
+    runJob(
+        "ALTER TABLE t UNSET TBLPROPERTIES ('schema.name-mapping.default'); ALTER TABLE t RENAME COLUMN price TO amount");
+
+    assertThat(readRows("SELECT amount, cost FROM t")).containsExactly("10|3");
+  }
+
   /** Does what Spark's add_files does. */
   private void importExport() throws IOException {
     Path export = directory.resolve("export-" + namespace);
