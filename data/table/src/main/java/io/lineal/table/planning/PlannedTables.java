@@ -135,7 +135,7 @@ final class PlannedTables implements Metastore.Tables {
         || !resolver.getWarehouse().hasCapability(CatalogCapability.RENAME_TABLES)) {
       throw new LinealException(
           ErrorCode.SQL_UNSUPPORTED,
-          "RENAME TO needs a table of a REST warehouse; as in Iceberg's hadoop catalog, the name of %s is its location"
+          "RENAME TO needs a table of a warehouse that can rename tables, such as a REST catalog; as in Iceberg's hadoop catalog, the name of %s is its location"
               .formatted(name));
     }
     List<String> destination =
