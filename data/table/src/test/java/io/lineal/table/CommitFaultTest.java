@@ -9,21 +9,28 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.DataFile;
+import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.ObjectLocation;
 import io.lineal.storage.Store;
+import io.lineal.table.catalog.CatalogClient;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.commit.CatalogUpdater;
 import io.lineal.table.iceberg.IcebergErrors;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -196,6 +203,28 @@ class CommitFaultTest {
 
     assertThatThrownBy(() -> warehouse.commitRow(CREATE, "job", 1))
         .hasMessageContaining("ignores put-if-absent");
+  }
+
+  @Test
+  void expiryAndNamespaceChangeAreRefusedIfTheStoreIgnoresPutIfAbsent() {
+    TestWarehouse warehouse = new TestWarehouse(new MemoryStore(), "s3://bucket");
+    warehouse.commitRow(CREATE, "a", 1);
+    warehouse.commitRow(TableTarget.WriteMode.APPEND, "b", 2);
+    TestWarehouse faulty = warehouse.ignorePutIfAbsent();
+    CatalogClient client = CatalogRegistry.openCatalog(faulty.store, faulty.location);
+    CatalogUpdater updater =
+        new CatalogUpdater(
+            client, warehouse.store, "s3://state/requests", "c", List.of(), () -> {});
+    CatalogChange creation = new CatalogChange.CreateNamespace(List.of("n"), Map.of());
+
+    assertThatThrownBy(
+            () -> faulty.openMaintenance().expireSnapshots(Instant.now().plusSeconds(60), 1))
+        .hasMessageContaining("ignores put-if-absent");
+    assertThatThrownBy(
+            () -> updater.applyChanges(List.of(creation), "s3://state/progress", true, () -> {}))
+        .hasMessageContaining("ignores put-if-absent");
+    assertThat(warehouse.openMaintenance().listHistory()).hasSize(2);
+    assertThat(client.listNamespaces(Namespace.empty())).isEmpty();
   }
 
   private static int computeServerIndex(Object uri) {

@@ -40,6 +40,7 @@ import io.lineal.transaction.TransactionOwner;
 import io.lineal.transaction.TransactionRecord;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -83,12 +84,33 @@ public class TestWarehouse {
     InvocationHandler handler =
         (_, method, arguments) -> {
           interceptor.accept(String.valueOf(arguments[0]));
-          try {
-            return method.invoke(store, arguments);
-          } catch (InvocationTargetException e) {
-            throw e.getCause();
-          }
+          return forwardRequest(method, arguments);
         };
+    return wrapStore(handler);
+  }
+
+  /** Returns this warehouse with a store that replaces an object despite If-None-Match. */
+  TestWarehouse ignorePutIfAbsent() {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("putIfAbsent")) {
+            store.putObject((String) arguments[0], List.of(ByteBuffer.wrap((byte[]) arguments[1])));
+            return true;
+          }
+          return forwardRequest(method, arguments);
+        };
+    return wrapStore(handler);
+  }
+
+  private Object forwardRequest(Method method, Object[] arguments) throws Throwable {
+    try {
+      return method.invoke(store, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+
+  private TestWarehouse wrapStore(InvocationHandler handler) {
     return new TestWarehouse(
         (Store)
             Proxy.newProxyInstance(

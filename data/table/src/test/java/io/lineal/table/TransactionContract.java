@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUpdate;
+import io.lineal.storage.Store;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.CatalogTable;
 import io.lineal.transaction.StepResult;
 import io.lineal.transaction.TransactionOwner;
 import io.lineal.transaction.TransactionOwner.History;
 import io.lineal.transaction.TransactionRecord;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a job's leader concludes from a transaction, in every kind of catalog. */
@@ -116,6 +121,40 @@ abstract class TransactionContract extends RestoredStateContract {
     assertThat(warehouse.openMaintenance().listHistory()).hasSize(1);
     assertThat(append.resolve().isCommitted()).isTrue();
     assertThat(change.resolve().commits()).containsExactly(change.getCommit());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void storeThatIgnoresPutIfAbsentIsRefusedBeforeAnyChange(
+      boolean addsRows, boolean hasSecondTable) {
+    List<TableUpdate> updates = new ArrayList<>(stageAppend().updates());
+    TableTarget target = updates.getFirst().target();
+    if (!addsRows) {
+      updates.set(0, new TableUpdate.MetadataChange(target));
+    }
+    if (hasSecondTable) {
+      updates.add(
+          new TableUpdate.MetadataChange(
+              warehouse.createCatalog().planWrite("u", CREATE, TestWarehouse.SCHEMA, null, false)));
+    }
+    TransactionRecord record =
+        warehouse.createRecord("b", List.of(), updates.toArray(TableUpdate[]::new));
+    CatalogTable table = CatalogRegistry.openTable(warehouse.store, target);
+    String metadataUri = table.loadMetadata().metadataFileLocation();
+    Store store = warehouse.ignorePutIfAbsent().store;
+
+    assertThat(
+            new TransactionOwner(
+                    TestWarehouse.createContext(store),
+                    record.getUri(),
+                    History.UNINTERRUPTED,
+                    _ -> false)
+                .commitTransaction("", () -> record))
+        .isInstanceOfSatisfying(
+            StepResult.Aborted.class,
+            aborted -> assertThat(aborted.code()).isEqualTo(ErrorCode.STORE_UNSUPPORTED));
+    assertThat(table.loadMetadata().metadataFileLocation()).isEqualTo(metadataUri);
+    assertThat(warehouse.createCatalog().findTable("u", null)).isNull();
   }
 
   TransactionRecord stageAppend() {

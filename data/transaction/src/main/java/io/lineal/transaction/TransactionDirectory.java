@@ -2,6 +2,7 @@ package io.lineal.transaction;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -143,9 +144,21 @@ public final class TransactionDirectory {
         && record.inputs().stream().anyMatch(scan -> scan.pruningPredicate() != null);
   }
 
-  /** Returns the first record that any copy of the job's log has written. */
+  /**
+   * Returns the first record that any copy of the job's log has written.
+   *
+   * <p>The decision is safe only if the store refuses to create an object twice, so a new record is
+   * sent a second time. This precedes every change of a table, whichever catalog has that table.
+   *
+   * @throws LinealException STORE_UNSUPPORTED if the store ignores put-if-absent
+   */
   TransactionRecord claimRecord(TransactionRecord record) {
-    return claimObject("record", record, TransactionRecord.class);
+    byte[] content = TransactionCodec.encodeValue(record);
+    if (!store.putIfAbsent(getObjectUri("record"), content)) {
+      return readClaimedObject("record", TransactionRecord.class);
+    }
+    ConditionalWrites.verifyRefusal(store, getObjectUri("record"), content);
+    return record;
   }
 
   void deleteRecord() {
@@ -191,9 +204,12 @@ public final class TransactionDirectory {
   }
 
   private <T> T claimObject(String name, T value, Class<T> type) {
-    if (store.putIfAbsent(getObjectUri(name), TransactionCodec.encodeValue(value))) {
-      return value;
-    }
+    return store.putIfAbsent(getObjectUri(name), TransactionCodec.encodeValue(value))
+        ? value
+        : readClaimedObject(name, type);
+  }
+
+  private <T> T readClaimedObject(String name, Class<T> type) {
     T existing = readObject(name, type);
     if (existing == null) {
       throw new LinealException(

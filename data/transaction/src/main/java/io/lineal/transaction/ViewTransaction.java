@@ -191,7 +191,7 @@ public final class ViewTransaction {
     try {
       return !uri.isEmpty() && requests.test(new TransactionDirectory(store, uri));
     } catch (LinealException e) {
-      if (TransactionErrors.isOutage(e)) {
+      if (TransactionErrors.isOutage(e) || e.getCode() == ErrorCode.STORE_UNSUPPORTED) {
         throw e;
       }
       LOGGER.log(

@@ -50,6 +50,14 @@ public interface CatalogClient {
   boolean hasTable(String name);
 
   /**
+   * Returns the identifier under which this instance finds or creates the table or view {@code
+   * parts}. It differs only in a catalog that has two spellings of one namespace.
+   */
+  default List<String> resolveAlias(List<String> parts) {
+    return parts;
+  }
+
+  /**
    * Returns the address of a table or namespace that has the name of the new table at {@code
    * address} in another letter case, or of a table with the name of one of its namespaces.
    *

@@ -73,6 +73,11 @@ public interface CatalogTable {
     return null;
   }
 
+  /**
+   * Throws STORE_UNSUPPORTED if a commit after {@code current} could overwrite a concurrent one.
+   */
+  default void verifyAtomicCommit(TableMetadata current) {}
+
   /** Completes the commit of the current version, whose writer may have failed before its end. */
   default void confirmVersion(TableMetadata current) {}
 

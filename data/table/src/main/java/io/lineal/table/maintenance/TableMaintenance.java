@@ -118,6 +118,7 @@ public final class TableMaintenance {
           "Table %s has the option snapshot, so it is read-only; omit the option to expire its snapshots"
               .formatted(name));
     }
+    catalog.verifyAtomicCommit(expiry.loadTable());
     List<Long> snapshotIds = expiry.commitExpiry(this::loadUnpreparedTable, cutoff, retainedCount);
     Set<Long> restoredIds = new HashSet<>();
     int fileCount = expiry.deleteExpiredFiles(() -> {}, restoredIds::add).totalCount();

@@ -135,10 +135,13 @@ final class PlannedNames implements Metastore.Names {
     if (!resolver.isDeclared(givenName) && !givenName.contains(".") && namespace != null) {
       parts = appendPart(namespace, givenName);
     }
-    String name = String.join(".", parts);
-    if (resolver.isDeclared(name)) {
-      return name;
+    if (resolver.isDeclared(String.join(".", parts))) {
+      return String.join(".", parts);
     }
+    if (isInWarehouse(parts.getLast())) {
+      parts = resolver.getWarehouse().resolveAlias(parts);
+    }
+    String name = String.join(".", parts);
     List<String> qualified = addDefaultNamespace(parts);
     String key = CatalogNames.createKey(qualified);
     for (String renamed : renamedNames.reversed()) {

@@ -6,6 +6,7 @@ import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.PropertyChange;
 import io.lineal.core.table.Volume;
+import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
@@ -53,6 +54,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
   private final Store store;
   private final String rootUri;
   private final DirectoryNames names;
+  private final DefaultNamespace defaultNamespace = new DefaultNamespace(this::hasRelation);
 
   public DirectoryCatalogClient(Store store, String rootUri) {
     this.store = store;
@@ -91,8 +93,13 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   @Override
+  public List<String> resolveAlias(List<String> parts) {
+    return defaultNamespace.resolveAlias(parts);
+  }
+
+  @Override
   public @Nullable String findClashingTable(String name, String address, boolean includesPending) {
-    return names.findClashingTable(address, includesPending);
+    return names.findClashingTable(name, address, includesPending);
   }
 
   @Override
@@ -188,6 +195,16 @@ public final class DirectoryCatalogClient implements CatalogClient {
       openProperties(parentUri).createIfMissing(context);
     }
     DroppedTables.deleteDirectory(store, address);
+  }
+
+  /** A view or namespace changes by put-if-absent, which a remote store may ignore. */
+  @Override
+  public void guardNames(
+      CatalogChange change, List<CatalogChange> laterChanges, String jobId, Runnable action) {
+    if (Uris.isRemote(rootUri) && !(change instanceof CatalogChange.RemoveTable)) {
+      ConditionalWrites.verifyPutIfAbsent(store, Uris.resolveUri(rootUri, "_lineal-probes"));
+    }
+    action.run();
   }
 
   @Override
@@ -305,6 +322,25 @@ public final class DirectoryCatalogClient implements CatalogClient {
     return openProperties(uri).readProperties() != null || hasEntries(path)
         ? EntryKind.NAMESPACE
         : EntryKind.EMPTY;
+  }
+
+  /** Sends no request of its own if the warehouse lacks the namespace of {@code parts}. */
+  private boolean hasRelation(List<String> parts) {
+    return names.listSpellings(parts.subList(0, parts.size() - 1)).stream()
+        .map(CatalogNames::createNamespace)
+        .filter(
+            namespace -> namespace.isEmpty() || classifyDirectory(namespace) == EntryKind.NAMESPACE)
+        .anyMatch(
+            namespace ->
+                hasChildTable(namespace, parts.getLast())
+                    || listViews(namespace).stream().anyMatch(parts.getLast()::equalsIgnoreCase));
+  }
+
+  private boolean hasChildTable(Namespace parent, String name) {
+    return listChildNames(parent).stream()
+        .filter(name::equalsIgnoreCase)
+        .anyMatch(
+            child -> classifyDirectory(CatalogNames.appendLevel(parent, child)) == EntryKind.TABLE);
   }
 
   private boolean hasEntries(Namespace namespace) {

@@ -56,7 +56,15 @@ final class DirectoryNames {
         || hasContent(findEntry(CatalogNames.splitName(name)));
   }
 
-  @Nullable String findClashingTable(String address, boolean includesPending) {
+  @Nullable String findClashingTable(String name, String address, boolean includesPending) {
+    List<String> alias = DefaultNamespace.findAlias(CatalogNames.splitName(name));
+    for (List<String> path : alias == null ? List.<List<String>>of() : listSpellings(alias)) {
+      String other = appendParts(rootUri, path);
+      if (!TableLocations.isSameDirectory(other, address)
+          && containsTable(other, false, includesPending)) {
+        return other;
+      }
+    }
     List<String> uris = List.of(rootUri);
     for (String uri :
         Stream.concat(listNamespaceUris(rootUri, address).stream(), Stream.of(address)).toList()) {
@@ -183,6 +191,23 @@ final class DirectoryNames {
       }
     }
     return Optional.of(uri);
+  }
+
+  /** Returns the existing directories of {@code parts} in any letter case, from shared listings. */
+  List<List<String>> listSpellings(List<String> parts) {
+    List<List<String>> paths = List.of(List.of());
+    for (String part : parts) {
+      paths =
+          paths.stream()
+              .flatMap(
+                  path ->
+                      listChildren(appendParts(rootUri, path)).stream()
+                          .map(Uris::getFileName)
+                          .filter(part::equalsIgnoreCase)
+                          .map(child -> Stream.concat(path.stream(), Stream.of(child)).toList()))
+              .toList();
+    }
+    return paths;
   }
 
   private List<String> listChildren(String directoryUri) {

@@ -264,6 +264,15 @@ public final class DirectoryTable implements CatalogTable {
   }
 
   @Override
+  public void verifyAtomicCommit(TableMetadata current) {
+    String uri = current.metadataFileLocation();
+    byte[] content = Uris.isRemote(uri) ? store.readObject(uri) : null;
+    if (content != null) {
+      ConditionalWrites.verifyRefusal(store, uri, content);
+    }
+  }
+
+  @Override
   public void sendIntent(CommitIntent intent) {
     if (findCommitUri(loadMetadata()).equals(intent.key())) {
       ConditionalWrites.claimKey(store, intent.key(), intent.content());
