@@ -4,7 +4,7 @@ Found by a model tester, in [a change](copy-of-an-answered-rename-moved-a-later-
 
 - **Symptom.** After any drop or rename, Spark and PyIceberg listed the view `_lineal_JOB_N`, and could not drop the emptied namespace. A token that may not drop views could not either, nor one that may not drop tables after `DROP VIEW`.
 - **Cause.** Every answered rename left a placeholder, and only a later drop or rename deleted it, after an hour.
-- **Fix.** A copy of the rename is harmless while its source name is free. So `FreedNames` only writes a property of the namespace, and whoever reuses the name creates the placeholder first. A deletion of a name that never exists shows whether the token could remove it again. The last drop in a namespace deletes the placeholders, because the properties can restore them. `PlaceholderSweeper` deletes both when they expire, now after 10 minutes, which is 20 times Lineal's request timeout.
+- **Fix.** A copy of the rename is harmless while its source name is free. So `NameTombstones` only writes a property of the namespace, and whoever reuses the name creates the placeholder first. A deletion of a name that never exists shows whether the token could remove it again. The last drop in a namespace deletes the placeholders, because the properties can restore them. `PlaceholderSweeper` deletes both when they expire, now after 10 minutes, which is 20 times Lineal's request timeout.
 - **Tests.** `PlaceholderTest`, `PlaceholderSweeperTest`, `RefusedEndpointTest`, and the unchanged `ReusedNameTest.copiesOfAnsweredRequestsKeepALaterObject`.
 
 ## Options

@@ -6,7 +6,7 @@
 
 **Cause.** A resumed publication deletes no file that follows its decision. It counted the backfill's uncommitted files, whose staging table is inside `DIR`.
 
-**Fix.** `LaterFiles` skips the files of a staging table, except its versions, so a committed export still refuses the publication. The first attempt failed on a local disk, where the backfill also creates `DIR/.lineal-volume`; that is skipped too.
+**Fix.** `PostDecisionFiles` skips the files of a staging table, except its versions, so a committed export still refuses the publication. The first attempt failed on a local disk, where the backfill also creates `DIR/.lineal-volume`; that is skipped too.
 
 **Cost.** None in requests.
 

@@ -54,7 +54,7 @@ public final class Backup {
   /**
    * Writes a backup to the empty directory {@code backupUri}.
    *
-   * @param locations directories by name. The warehouse may be the URL of a REST catalog
+   * @param locations directories by name. The warehouse may be the URL of a catalog service
    */
   public static Summary createBackup(Store store, Map<String, String> locations, String backupUri) {
     Map<String, String> roots = new LinkedHashMap<>(locations);

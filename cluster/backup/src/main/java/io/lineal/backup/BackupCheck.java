@@ -85,7 +85,7 @@ final class BackupCheck {
     return versions;
   }
 
-  /** Checks a table of a REST catalog, which may keep the metadata file to itself. */
+  /** Checks a table of a catalog service, which may keep the metadata file to itself. */
   void checkCatalogTable(String name, TableMetadata table) {
     checkTable(name, table);
     String uri = Uris.normalizeUri(table.metadataFileLocation());

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roots the URI of each copied directory, by a name such as "warehouse"
  * @param markerUris see {@link PendingJobMarkers}
- * @param catalog null unless the warehouse is a REST catalog
+ * @param catalog null unless the warehouse is a catalog service
  */
 record BackupIndex(
     Map<String, String> roots,

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ExternalFiles {
   private final Sources sources;
 
-  /** The current metadata files of the tables of a REST catalog. */
+  /** The current metadata files of the tables of a catalog service. */
   private final Set<String> metadataUris;
 
   private final NavigableMap<String, Store.ObjectInfo> objects = new TreeMap<>();

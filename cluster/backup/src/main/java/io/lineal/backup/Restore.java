@@ -73,7 +73,7 @@ public final class Restore {
     index = StoredJson.decodeObject(uri, json, BackupIndex.class);
   }
 
-  /** Returns the original location of each directory and of a REST catalog, by its name. */
+  /** Returns the original location of each directory and of a catalog service, by its name. */
   public Map<String, String> getRoots() {
     Map<String, String> roots = new LinkedHashMap<>(index.roots());
     if (index.catalog() != null) {

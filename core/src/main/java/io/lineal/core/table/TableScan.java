@@ -80,7 +80,7 @@ public record TableScan(
   /** Likewise, if the scan also reads the partitions below that table's directory. */
   public static final String NESTED_EXPORTS_PREFIX = "nested_exports.";
 
-  /** An Iceberg scan's option, absent for a directory: the table's URL in its REST catalog. */
+  /** An Iceberg scan's option, absent for a directory: the table's URL in its catalog service. */
   public static final String CATALOG_URL = "catalog_url";
 
   /** The option of a scan whose only file is part of it: that file in Base64. */

@@ -207,7 +207,7 @@ public record TableTarget(
     return layout.fieldIds();
   }
 
-  /** Returns the table's URL in its REST catalog, or else its directory. */
+  /** Returns the table's URL in its catalog service, or else its directory. */
   public String getAddress() {
     return Objects.requireNonNullElse(catalogUrl(), location());
   }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Where a written table is.
  *
  * @param dataLocation the parent of each job's data file directory
- * @param catalogUrl the table in an Iceberg REST catalog, or null if {@code location} is the
+ * @param catalogUrl the table's URL in a catalog service, or null if {@code location} is the
  *     catalog
  * @param warehouse in which the name of a new table was resolved; otherwise null
  */

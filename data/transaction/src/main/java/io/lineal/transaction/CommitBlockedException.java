@@ -41,7 +41,7 @@ public final class CommitBlockedException extends LinealException {
             .formatted(subject));
   }
 
-  /** Any failed request to a REST catalog can be a gateway's passing reply. */
+  /** Any failed request to a catalog service can be a gateway's passing reply. */
   public static LinealException translateReadFailure(LinealException failure) {
     return failure.getCode() == ErrorCode.STORE_UNAVAILABLE
         ? failure

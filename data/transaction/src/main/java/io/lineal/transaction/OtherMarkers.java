@@ -122,7 +122,7 @@ final class OtherMarkers {
     return false;
   }
 
-  /** REST tables can share a location, and with it their creation markers. */
+  /** The tables of a catalog service can share a location, and with it their creation markers. */
   boolean isCreating(Marker marker, TableTarget target) {
     TransactionRecord other = new TransactionDirectory(context.store(), marker.uri()).findRecord();
     return other != null

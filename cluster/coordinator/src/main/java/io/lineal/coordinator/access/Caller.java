@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The holder of a token.
  *
  * @param name null for this process itself
- * @param locations the directories and REST catalogs that it may use beside the default warehouse
+ * @param locations the directories and catalog services that it may use beside the default
+ *     warehouse
  * @param settings replace those of its requests
  */
 public record Caller(

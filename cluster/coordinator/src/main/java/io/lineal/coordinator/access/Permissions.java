@@ -118,7 +118,7 @@ public record Permissions(Caller caller, @Nullable String defaultWarehouse) {
    * A job reads nothing but the files of its scans, and changes nothing but the outputs of its
    * stages and its catalog update.
    *
-   * @param catalogLocations the directories that REST catalogs have given to the job's tables
+   * @param catalogLocations the directories that catalog services have given to the job's tables
    */
   public void checkPlan(JobPlan plan, CacheState caches, List<String> catalogLocations) {
     if (isAdmin()) {

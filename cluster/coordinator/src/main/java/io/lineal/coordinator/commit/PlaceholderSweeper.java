@@ -12,8 +12,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Deletes the placeholders of a term's drops and renames in REST catalogs once they have expired.
- * Those that are left at the term's end are deleted by a later change in their namespace.
+ * Deletes the placeholders of a term's drops and renames in catalog services once they have
+ * expired. Those that are left at the term's end are deleted by a later change in their namespace.
  */
 final class PlaceholderSweeper {
   private final LeaderTerm term;

@@ -40,7 +40,7 @@ public record CatalogNames(CatalogClient client) {
   }
 
   /** Returns {@code levels} in the spelling of their longest existing prefix. */
-  public Namespace findNamespace(List<String> levels) {
+  Namespace findNamespace(List<String> levels) {
     Namespace exact = createNamespace(levels);
     if (client.loadNamespace(exact) != null) {
       return exact;

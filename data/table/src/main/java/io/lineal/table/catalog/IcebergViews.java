@@ -110,7 +110,7 @@ public final class IcebergViews {
   /**
    * Returns a new view with the current version of {@code original}, and its {@link ViewOrigin}.
    */
-  public static ViewMetadata createRestoredView(ViewMetadata original) {
+  static ViewMetadata createRestoredView(ViewMetadata original) {
     CatalogChange.ViewVersion version = ViewOrigin.getVersion(original);
     ViewOrigin origin =
         new ViewOrigin(version.uuid(), version.versionId(), findDefinitionTime(original));

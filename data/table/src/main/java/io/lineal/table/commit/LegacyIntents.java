@@ -29,14 +29,14 @@ public final class LegacyIntents {
     if (commit.adopted()) {
       return true;
     }
-    CatalogTable catalog = CatalogRegistry.openTable(store, target);
-    TableMetadata table = catalog.loadMetadata();
+    CatalogTable catalogTable = CatalogRegistry.openTable(store, target);
+    TableMetadata table = catalogTable.loadMetadata();
     if (isBase(table, commit) && hasFiles(store, commit)) {
-      catalog.sendIntent(intent);
-      table = catalog.loadMetadata();
+      catalogTable.sendIntent(intent);
+      table = catalogTable.loadMetadata();
     }
     if (table != null && table.snapshot(commit.snapshotId()) != null) {
-      catalog.confirmVersion(table);
+      catalogTable.confirmVersion(table);
       return true;
     }
     if (table != null
@@ -48,7 +48,7 @@ public final class LegacyIntents {
     throw new CommitBlockedException(
         ErrorCode.OUTCOME_UNKNOWN,
         "%s does not show whether snapshot %d, which an earlier release prepared, has applied or still can"
-            .formatted(catalog.getAddress(), commit.snapshotId()));
+            .formatted(catalogTable.getAddress(), commit.snapshotId()));
   }
 
   /** A log before version 3 has no UUID and no sequence number, so the catalog decides. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The version {@code updated}, which has the PUBLISHED {@code marker}, and follows {@code base}.
  */
 final class StagedVersion implements StagedUpdate {
-  private final CatalogTable catalog;
+  private final CatalogTable catalogTable;
   private final @Nullable TableMetadata base;
   private final TableMetadata updated;
   private final Marker marker;
@@ -33,14 +33,14 @@ final class StagedVersion implements StagedUpdate {
   private @Nullable BackgroundRequest<Boolean> hintUpdate;
 
   StagedVersion(
-      CatalogTable catalog,
+      CatalogTable catalogTable,
       @Nullable TableMetadata base,
       TableMetadata updated,
       Marker marker,
       StagingStore files,
       StagingState state,
       TableCreation.@Nullable Attempt creation) {
-    this.catalog = catalog;
+    this.catalogTable = catalogTable;
     this.base = base;
     this.updated = updated;
     this.marker = marker;
@@ -67,7 +67,7 @@ final class StagedVersion implements StagedUpdate {
 
   /** Returns null for a new table, which cannot be sent together with others. */
   CatalogTable.@Nullable Change findChange() {
-    return base == null ? null : new CatalogTable.Change(catalog, base, updated);
+    return base == null ? null : new CatalogTable.Change(catalogTable, base, updated);
   }
 
   @Override
@@ -84,7 +84,7 @@ final class StagedVersion implements StagedUpdate {
   public void beginCommit() {
     // After a longer check of the files, that of the base would no longer be recent.
     if (state.hasFewFiles()) {
-      startedCommit = catalog.startCommit(base);
+      startedCommit = catalogTable.startCommit(base);
     }
     try {
       state.checkAllFiles();
@@ -116,14 +116,14 @@ final class StagedVersion implements StagedUpdate {
       return started.tryCommit(updated, hasChange, this::startHintUpdate);
     }
     return creation == null
-        ? catalog.tryCommit(base, updated, hasChange)
+        ? catalogTable.tryCommit(base, updated, hasChange)
         : creation.tryCommit(updated, hasChange);
   }
 
   private void startHintUpdate(Runnable update) {
     hintUpdate =
         BackgroundRequest.start(
-            catalog.getAddress(),
+            catalogTable.getAddress(),
             () -> {
               update.run();
               return true;

@@ -4,21 +4,21 @@ import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 
 /** A set of names in 16 to 32 bytes each. A collision makes a new name look like a known one. */
-public final class NameHashes {
+final class NameHashes {
   private long[] slots = new long[1 << 10];
   private int size;
 
   /** Never returns 0, which marks an empty slot. */
-  public static long hashName(String name) {
+  static long hashName(String name) {
     return Hashing.murmur3_128().hashString(name, StandardCharsets.UTF_8).asLong() | Long.MIN_VALUE;
   }
 
-  public boolean hasHash(long hash) {
+  boolean hasHash(long hash) {
     return slots[findSlot(hash)] != 0;
   }
 
   /** Returns false if the set has {@code hash} already. */
-  public boolean addHash(long hash) {
+  boolean addHash(long hash) {
     int index = findSlot(hash);
     if (slots[index] != 0) {
       return false;

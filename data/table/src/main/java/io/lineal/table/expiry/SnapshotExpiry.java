@@ -39,12 +39,12 @@ public final class SnapshotExpiry {
 
   private final Store store;
   private final String name;
-  private final CatalogTable catalog;
+  private final CatalogTable catalogTable;
 
-  public SnapshotExpiry(Store store, String name, CatalogTable catalog) {
+  public SnapshotExpiry(Store store, String name, CatalogTable catalogTable) {
     this.store = store;
     this.name = name;
-    this.catalog = catalog;
+    this.catalogTable = catalogTable;
   }
 
   /** For an export's staging table, whose transactions depend only on its current snapshot. */
@@ -61,21 +61,21 @@ public final class SnapshotExpiry {
       checkOwnsFiles(table);
       try {
         Map<String, ExpiryIntents.Removal> intents = ExpiryIntents.readIntents(store, table);
-        LostReferences lost =
-            catalog.hasCapability(CatalogCapability.COMPARE_AND_SWAP)
+        RemovedReferences removed =
+            catalogTable.hasCapability(CatalogCapability.COMPARE_AND_SWAP)
                 ? null
-                : LostReferences.findReferences(store, table, intents.values());
-        if (lost != null) {
+                : RemovedReferences.findReferences(store, table, intents.values());
+        if (removed != null) {
           if (++restorationCount > MAX_ATTEMPT_COUNT) {
-            throw lost.createFailure("the table has changed during each attempt");
+            throw removed.createFailure("the table has changed during each attempt");
           }
-          var _ = catalog.tryCommit(table, lost.restoreReferences(table));
-          restorationListener.accept(lost.snapshotId());
+          var _ = catalogTable.tryCommit(table, removed.restoreReferences(table));
+          restorationListener.accept(removed.snapshotId());
           table = loadTable();
           continue;
         }
         DeletedFiles files = ExpiredFiles.deleteFiles(store, table, intents, progressListener);
-        catalog.expireVersions(table);
+        catalogTable.expireVersions(table);
         return files;
       } catch (ObjectChangedException e) {
         // A concurrent expiry may have removed a snapshot that this one retained.
@@ -96,7 +96,7 @@ public final class SnapshotExpiry {
       TableMetadata base = loader.get();
       TableMetadata updated =
           IcebergErrors.translateErrors(
-              catalog.getAddress(), () -> applyRetention(base, cutoff, retainedCount));
+              catalogTable.getAddress(), () -> applyRetention(base, cutoff, retainedCount));
       List<Snapshot> expired =
           base.snapshots().stream()
               .filter(snapshot -> updated.snapshot(snapshot.snapshotId()) == null)
@@ -104,7 +104,7 @@ public final class SnapshotExpiry {
       if (!expired.isEmpty()) {
         ExpiryIntents.writeIntent(store, base, expired);
       }
-      if (updated.changes().isEmpty() || catalog.tryCommit(base, updated)) {
+      if (updated.changes().isEmpty() || catalogTable.tryCommit(base, updated)) {
         return expired.stream().map(Snapshot::snapshotId).toList();
       }
     }
@@ -115,7 +115,7 @@ public final class SnapshotExpiry {
   }
 
   private void checkOwnsFiles(TableMetadata table) {
-    if (!TableLocations.isSameDirectory(catalog.resolveWriteLocation(table), table.location())
+    if (!TableLocations.isSameDirectory(catalogTable.resolveWriteLocation(table), table.location())
         || !table.propertyAsBoolean(
             TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)) {
       throw IcebergErrors.createUnsupportedException(
@@ -165,11 +165,11 @@ public final class SnapshotExpiry {
 
   /** Throws TABLE_NOT_FOUND if the table is missing. */
   public TableMetadata loadTable() {
-    TableMetadata table = catalog.loadMetadata();
+    TableMetadata table = catalogTable.loadMetadata();
     if (table == null) {
       throw new LinealException(
           ErrorCode.TABLE_NOT_FOUND,
-          "Table %s: no Iceberg table is at %s".formatted(name, catalog.getAddress()));
+          "Table %s: no Iceberg table is at %s".formatted(name, catalogTable.getAddress()));
     }
     return table;
   }

@@ -133,18 +133,18 @@ public final class ExportPaths {
   }
 
   /** Returns the ID in the names part-NNNNN-ID.EXT of an export's files. */
-  public static String formatExportId(long snapshotId) {
+  static String formatExportId(long snapshotId) {
     return HexFormat.of().toHexDigits(snapshotId);
   }
 
   /** Returns null unless the file is named like that of an export. */
-  public static @Nullable String findExportId(String fileUri) {
+  static @Nullable String findExportId(String fileUri) {
     Matcher name = FILE_NAME.matcher(Uris.getFileName(fileUri));
     return name.matches() ? name.group(1) : null;
   }
 
   /** Returns the relative path with a trailing slash, or "" without partitions. */
-  public static String formatDirectory(ExportFormat format, StructLike partition) {
+  static String formatDirectory(ExportFormat format, StructLike partition) {
     StringBuilder path = new StringBuilder();
     for (int index = 0; index < format.partitionNames().size(); index++) {
       String value = Objects.toString(partition.get(index, CharSequence.class), "");

@@ -285,7 +285,8 @@ public final class ExportPublisher {
   private void checkNoLaterFiles(
       TableMetadata table, ExportedFiles export, List<ExportedFiles.File> files) {
     if (interruptedTransactionUri != null) {
-      new LaterFiles(destination, table, export).checkPublication(files, interruptedTransactionUri);
+      new PostDecisionFiles(destination, table, export)
+          .checkPublication(files, interruptedTransactionUri);
     }
   }
 

@@ -65,7 +65,7 @@ public final class ReplaceableFiles {
   }
 
   /** Returns a file of the directory that the record lacks, and that {@code filter} accepts. */
-  public Store.@Nullable ObjectInfo findUnrecordedFile(Predicate<Store.ObjectInfo> filter) {
+  Store.@Nullable ObjectInfo findUnrecordedFile(Predicate<Store.ObjectInfo> filter) {
     List<Store.ObjectInfo> parts = listParts();
     long fingerprintCount = parts.stream().mapToLong(Store.ObjectInfo::size).sum() / Long.BYTES;
     long passCount = fingerprintCount / fingerprintsPerPass + 1;

@@ -157,14 +157,14 @@ public final class FileLister {
     }
     // A directory looks empty while its mount is missing. An outage that began during the first
     // listing either has ended before a second one, or leaves that empty.
-    List<ListedFile> laterFiles = listDataFiles(rootUri, globSegments, matchesHidden);
+    List<ListedFile> postDecisionFiles = listDataFiles(rootUri, globSegments, matchesHidden);
     // The last version of a dropped table vanishes too, and is never read as a plain file.
-    if (laterFiles.isEmpty()
+    if (postDecisionFiles.isEmpty()
         && files.stream().noneMatch(listed -> listed.relativePath().matches(VERSION_PATH))) {
       throw ObjectChangedException.createForMissingObject(files.getFirst().object().uri());
     }
     Map<String, ListedFile> filesByUri = new TreeMap<>();
-    Stream.concat(files.stream(), laterFiles.stream())
+    Stream.concat(files.stream(), postDecisionFiles.stream())
         .forEach(listed -> filesByUri.put(listed.object().uri(), listed));
     return List.copyOf(filesByUri.values());
   }

@@ -14,14 +14,14 @@ import java.util.Map;
 import java.util.Set;
 
 /** Finds the files behind the symbolic links of a listing. */
-public final class LinkedFiles {
+final class LinkedFiles {
   private LinkedFiles() {}
 
   /**
    * Keeps one entry for each file, however many patterns and links lead to it. A link to a file
    * outside the table is a file of its own, as in a checkout that stores equal content once.
    */
-  public static List<ListedFile> removeDuplicates(List<ListedFile> files) {
+  static List<ListedFile> removeDuplicates(List<ListedFile> files) {
     List<String> entryUris =
         files.stream().map(file -> resolveParent(file.object().uri())).toList();
     Set<String> ownUris = Set.copyOf(entryUris);

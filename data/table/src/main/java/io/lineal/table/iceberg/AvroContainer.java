@@ -18,7 +18,7 @@ import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 
 /** Checks the blocks of an Avro file. Avro's own reader takes a truncated block for the end. */
-public final class AvroContainer {
+final class AvroContainer {
   private record Layout(long recordCount, List<Integer> markerOffsets) {}
 
   /** Starts a sync marker that ends with the CRC32C of all bytes outside the markers. */
@@ -48,7 +48,7 @@ public final class AvroContainer {
    * Replaces the random sync marker with one that holds the file's checksum. Avro allows any
    * marker, whereas not every engine reads the codecs with a checksum, which also omit the header.
    */
-  public static void embedChecksum(String location, byte[] content) {
+  static void embedChecksum(String location, byte[] content) {
     Layout layout = parseLayout(location, content);
     byte[] marker = computeMarker(content, layout);
     layout.markerOffsets().forEach(offset -> ByteBuffer.wrap(content).put(offset, marker));
@@ -58,7 +58,7 @@ public final class AvroContainer {
    * Returns a file with the header of {@code template} and the blocks of {@code files}, which are
    * not decoded. All must have the same codec and binary encoding.
    */
-  public static byte[] concatenateBlocks(String location, byte[] template, List<byte[]> files) {
+  static byte[] concatenateBlocks(String location, byte[] template, List<byte[]> files) {
     int headerLength = parseLayout(location, template).markerOffsets().getFirst();
     byte[] marker = new byte[DataFileConstants.SYNC_SIZE];
     ByteArrayOutputStream output = new ByteArrayOutputStream();

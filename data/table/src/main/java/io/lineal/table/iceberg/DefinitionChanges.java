@@ -28,7 +28,7 @@ public final class DefinitionChanges {
   private DefinitionChanges() {}
 
   /** Returns whether only Lineal itself may set the property. */
-  public static boolean isInternalProperty(String key) {
+  static boolean isInternalProperty(String key) {
     return MarkerProperties.isTransactionProperty(key)
         || key.startsWith(DeclaredTypes.PROPERTY_PREFIX)
         || ExportFormat.isFormatProperty(key)

@@ -20,7 +20,7 @@ public final class DroppedSources {
   private DroppedSources() {}
 
   /** Returns metadata for manifest writers, whose current schema also has each dropped source. */
-  public static TableMetadata restoreSources(TableMetadata table) {
+  static TableMetadata restoreSources(TableMetadata table) {
     Schema schema = table.schema();
     List<Types.NestedField> sources =
         table.specs().stream()

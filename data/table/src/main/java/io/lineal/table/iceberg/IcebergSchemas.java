@@ -51,7 +51,7 @@ public final class IcebergSchemas {
   }
 
   /** Returns the type without the fields of a nested type, which have their own paths. */
-  public static String describeType(Type type) {
+  static String describeType(Type type) {
     return type.isNestedType() ? type.typeId().name() : type.toString();
   }
 

@@ -36,7 +36,7 @@ public final class MarkerProperties {
    * Names the last transaction of a job with several table commits, also after its marker's
    * removal.
    */
-  public static final String LAST_TRANSACTION_PROPERTY = "lineal.last-transaction";
+  static final String LAST_TRANSACTION_PROPERTY = "lineal.last-transaction";
 
   /** The ids of the last announced transactions that have added no snapshot, oldest first. */
   private static final String METADATA_TRANSACTIONS_PROPERTY = "lineal.metadata-transactions";

@@ -86,7 +86,7 @@ public final class NameMappings {
    * Refuses an alteration that moves a name to another field. Each engine would read the values of
    * the earlier field, such as a dropped column, as those of the new one.
    */
-  public static void checkNamesKept(String name, TableMetadata before, TableMetadata after) {
+  static void checkNamesKept(String name, TableMetadata before, TableMetadata after) {
     NameMapping oldMapping = findMapping(before);
     NameMapping newMapping = findMapping(after);
     if (oldMapping == null || newMapping == null) {

@@ -38,7 +38,7 @@ public final class PartitionSpecs {
   }
 
   /** Returns the fields of the table's current spec. */
-  public static List<PartitionField> readFields(String tableName, TableMetadata table) {
+  static List<PartitionField> readFields(String tableName, TableMetadata table) {
     return table.spec().fields().stream()
         .map(
             field ->
@@ -47,7 +47,7 @@ public final class PartitionSpecs {
         .toList();
   }
 
-  public static PartitionField convertField(
+  static PartitionField convertField(
       String tableName, Schema schema, String transformName, int sourceId) {
     Transform transform = Transform.parseName(transformName);
     List<String> source = findPath(schema.asStruct(), sourceId);
@@ -61,7 +61,7 @@ public final class PartitionSpecs {
   }
 
   /** Returns {@code field} with the letter case that its source has in {@code schema}. */
-  public static PartitionField resolveField(String tableName, Schema schema, PartitionField field) {
+  static PartitionField resolveField(String tableName, Schema schema, PartitionField field) {
     List<String> source = new ArrayList<>();
     Type type = schema.asStruct();
     for (String name : field.source()) {

@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetypedFields {
   /** Followed by the new id. The value is the old id. */
-  public static final String PROPERTY_PREFIX = "lineal.retyped-field.";
+  static final String PROPERTY_PREFIX = "lineal.retyped-field.";
 
   private RetypedFields() {}
 
   /** Returns the properties that record the change from {@code before} to {@code after}. */
-  public static Map<String, String> createProperties(Schema before, Schema after) {
+  static Map<String, String> createProperties(Schema before, Schema after) {
     Map<String, String> properties = new TreeMap<>();
     Map<String, Integer> oldIds = indexIds(before);
     IcebergSchemas.getFieldIds(after)
@@ -39,7 +39,7 @@ public final class RetypedFields {
   }
 
   /** Returns the keys of the fields of {@code before} that {@code after} lacks. */
-  public static Set<String> listObsoleteKeys(Schema before, Schema after) {
+  static Set<String> listObsoleteKeys(Schema before, Schema after) {
     return before.idToName().keySet().stream()
         .filter(id -> after.findField(id) == null)
         .map(id -> PROPERTY_PREFIX + id)
@@ -100,7 +100,7 @@ public final class RetypedFields {
   }
 
   /** A name in another letter case also gets a new id, although queries cannot tell it apart. */
-  public static Map<String, Integer> indexIds(Schema schema) {
+  static Map<String, Integer> indexIds(Schema schema) {
     Map<String, Integer> idsByPath = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     idsByPath.putAll(IcebergSchemas.getFieldIds(schema));
     return idsByPath;

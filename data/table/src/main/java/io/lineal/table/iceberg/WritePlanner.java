@@ -39,7 +39,7 @@ public final class WritePlanner {
   }
 
   /** Refuses a value with which later writes of the table would fail. */
-  public void checkWriteProperties(Map<String, String> values) {
+  void checkWriteProperties(Map<String, String> values) {
     WriteProperties properties =
         new WriteProperties(
             name, values, Objects.requireNonNull(base).schema(), SortOrder.unsorted());
@@ -164,7 +164,7 @@ public final class WritePlanner {
   }
 
   /** Returns a field with a fixed length or a default. */
-  public static @Nullable String findUnwritableField(Schema schema) {
+  static @Nullable String findUnwritableField(Schema schema) {
     return IcebergSchemas.indexFields(schema).entrySet().stream()
         .filter(
             field ->
@@ -176,7 +176,7 @@ public final class WritePlanner {
   }
 
   /** Omits map keys, which are never NULL. */
-  public static List<String> listRequiredPaths(Schema schema) {
+  static List<String> listRequiredPaths(Schema schema) {
     Map<String, Types.NestedField> fieldsByPath = IcebergSchemas.indexFields(schema);
     Set<Integer> keyIds =
         fieldsByPath.values().stream()

@@ -19,7 +19,7 @@ import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets the properties and the sort order that a table will have when it is written. */
-public record WriteProperties(
+record WriteProperties(
     String tableName, Map<String, String> properties, Schema schema, SortOrder sortOrder) {
   private static final String DELTA_ENCODINGS = "lineal.parquet.delta-encodings";
 
@@ -39,7 +39,7 @@ public record WriteProperties(
   /** A page or a dictionary is one array, also after the rows that fill it. */
   private static final int MAX_PAGE_BYTES = 256 << 20;
 
-  public FileOptions createFileOptions() {
+  FileOptions createFileOptions() {
     if (properties.containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
       throw IcebergErrors.createUnsupportedException(
           tableName, "has the property encryption.key-id, but encrypted files cannot be written");
@@ -77,7 +77,7 @@ public record WriteProperties(
         listBoundLengths());
   }
 
-  public WriteOrder createOrder() {
+  WriteOrder createOrder() {
     String key = TableProperties.WRITE_DISTRIBUTION_MODE;
     return new WriteOrder(
         switch (getWord(key, "hash")) {
@@ -97,7 +97,7 @@ public record WriteProperties(
         false);
   }
 
-  public List<String> listIgnoredProperties() {
+  List<String> listIgnoredProperties() {
     return properties.keySet().stream()
         .filter(
             key ->
@@ -119,7 +119,7 @@ public record WriteProperties(
    * Refuses a misspelled column or mode among the {@code declared} properties, for which Iceberg
    * would store the bounds that they were meant to omit.
    */
-  public void checkMetricsModes(Map<String, String> declared) {
+  void checkMetricsModes(Map<String, String> declared) {
     String prefix = TableProperties.METRICS_MODE_COLUMN_CONF_PREFIX;
     declared.forEach(
         (key, value) -> {

@@ -226,7 +226,7 @@ public final class JobCleaner {
                     deleteWriteProbes(location)
                         + CatalogRegistry.openTable(store, location).cleanMetadata(job.id()))
             .sum()
-        + OutsideProbes.deleteProbes(store, targets);
+        + WriteProbeCleaner.deleteProbes(store, targets);
   }
 
   /** Removes the candidates that the table names or may name. Most passes need not load it. */

@@ -35,7 +35,7 @@ public final class TableMaintenance {
 
   private final Store store;
   private final String name;
-  private final CatalogTable catalog;
+  private final CatalogTable catalogTable;
   private final SnapshotExpiry expiry;
   private final @Nullable Long definedSnapshotId;
 
@@ -45,16 +45,16 @@ public final class TableMaintenance {
     this.store = store;
     this.name = name;
     TableResolver resolver = new TableResolver(store, definitions, warehouse);
-    this.catalog = resolver.getCatalog(name);
-    this.expiry = new SnapshotExpiry(store, name, catalog);
+    this.catalogTable = resolver.getCatalog(name);
+    this.expiry = new SnapshotExpiry(store, name, catalogTable);
     this.definedSnapshotId = resolver.getDefinition(name).findSnapshotId();
   }
 
   public TableMaintenance(Store store, TableTarget target) {
     this.store = store;
     this.name = target.name();
-    this.catalog = CatalogRegistry.openTable(store, target);
-    this.expiry = new SnapshotExpiry(store, name, catalog);
+    this.catalogTable = CatalogRegistry.openTable(store, target);
+    this.expiry = new SnapshotExpiry(store, name, catalogTable);
     this.definedSnapshotId = null;
   }
 
@@ -62,12 +62,12 @@ public final class TableMaintenance {
   public List<SnapshotInfo> listHistory() {
     TableMetadata table = expiry.loadTable();
     // Users check here whether a killed run has committed, and other engines must then agree.
-    if (catalog.lacksVersionHint()
+    if (catalogTable.lacksVersionHint()
         || (table.currentSnapshot() != null
             && SnapshotInfo.create(table.currentSnapshot(), null)
                 .summary()
                 .containsKey(MarkerProperties.JOB_ID_PROPERTY))) {
-      catalog.tryUpdateVersionHint();
+      catalogTable.tryUpdateVersionHint();
     }
     return table.snapshots().stream()
         .sorted(SnapshotExpiry.SNAPSHOT_ORDER)
@@ -77,11 +77,12 @@ public final class TableMaintenance {
 
   /** Returns whether {@code target} is this table. Its job may use another name or address. */
   public boolean isTarget(TableTarget target) {
-    TableMetadata table = catalog.loadMetadata();
+    TableMetadata table = catalogTable.loadMetadata();
     if (table != null && target.base() != null) {
       return Objects.equals(target.base().uuid(), table.uuid());
     }
-    return target.name().equalsIgnoreCase(name) || target.getAddress().equals(catalog.getAddress());
+    return target.name().equalsIgnoreCase(name)
+        || target.getAddress().equals(catalogTable.getAddress());
   }
 
   /** Verifies a snapshot; null selects the one that queries of the table read. */
@@ -118,7 +119,7 @@ public final class TableMaintenance {
           "Table %s has the option snapshot, so it is read-only; omit the option to expire its snapshots"
               .formatted(name));
     }
-    catalog.verifyAtomicCommit(expiry.loadTable());
+    catalogTable.verifyAtomicCommit(expiry.loadTable());
     List<Long> snapshotIds = expiry.commitExpiry(this::loadUnpreparedTable, cutoff, retainedCount);
     Set<Long> restoredIds = new HashSet<>();
     int fileCount = expiry.deleteExpiredFiles(() -> {}, restoredIds::add).totalCount();

@@ -8,7 +8,7 @@ import java.util.List;
  * The versions that a job's tables and views had when it pinned them, and their transaction
  * markers.
  *
- * @param missingTables the directories and REST names that had no table
+ * @param missingTables the directories and catalog URLs that had no table
  */
 public record PinnedVersions(
     List<Marker> markers,

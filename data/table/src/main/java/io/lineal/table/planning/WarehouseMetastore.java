@@ -85,10 +85,10 @@ public final class WarehouseMetastore implements Metastore {
   }
 
   /**
-   * A REST catalog chooses the location of a new table only if its namespace exists. If the script
-   * creates both, this creates its namespaces now. The caller must then discard the plan, and pass
-   * the result to {@link #addEarlyCreations} of the next planning. A resent submit has the same
-   * {@code submit}, but may lack fewer namespaces, so their names give the indexes.
+   * A catalog service chooses the location of a new table only if its namespace exists. If the
+   * script creates both, this creates its namespaces now. The caller must then discard the plan,
+   * and pass the result to {@link #addEarlyCreations} of the next planning. A resent submit has the
+   * same {@code submit}, but may lack fewer namespaces, so their names give the indexes.
    */
   public List<CatalogChange.CreateNamespace> createNamespacesEarly(ChangeContext submit) {
     List<CatalogChange.CreateNamespace> creations = namespaces.listEarlyCreations();

@@ -32,7 +32,7 @@ public final class CommitOperations {
   private final SnapshotOperator operator;
   private List<@Nullable String> result = List.of();
 
-  public CommitOperations(
+  CommitOperations(
       Store store, TableTarget target, @Nullable TableMetadata base, String metadataDirectory) {
     this.store = store;
     this.target = target;
@@ -41,7 +41,7 @@ public final class CommitOperations {
   }
 
   /** Returns the table after the statements that precede the write, and with its definition. */
-  public TableMetadata prepareTable() {
+  TableMetadata prepareTable() {
     DefinitionChange change = target.change();
     TableMetadata current = base == null ? null : DeclaredTypes.removeObsolete(base);
     if (current == null || change == null || change.earlierOperations().isEmpty()) {
@@ -60,7 +60,7 @@ public final class CommitOperations {
   }
 
   /** Returns {@code table} with the branch that the write follows. */
-  public TableMetadata prepareBranch(TableMetadata table) {
+  TableMetadata prepareBranch(TableMetadata table) {
     BranchWrite branch = target.branch();
     SnapshotRef ref = table.ref(branch.name());
     boolean mayBeMissing = branch.createsBranch() || branch.name().equals(SnapshotRef.MAIN_BRANCH);
@@ -88,14 +88,14 @@ public final class CommitOperations {
             getCount.apply(SnapshotSummary.REMOVED_DELETE_FILES_PROP));
   }
 
-  public TableMetadata finishTable(TableMetadata table) {
+  TableMetadata finishTable(TableMetadata table) {
     return target.change() == null
         ? table
         : applyOperations(table, target.change().laterOperations());
   }
 
   /** Adds what {@code commit} would otherwise not imply about the finished {@code table}. */
-  public TableCommit addEffects(TableCommit commit, TableMetadata table) {
+  TableCommit addEffects(TableCommit commit, TableMetadata table) {
     Map<String, Long> changedRefs = TableChanges.compareRefs(base, table);
     return result.isEmpty() && changedRefs.equals(commit.getChangedRefs())
         ? commit

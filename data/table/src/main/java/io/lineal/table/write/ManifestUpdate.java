@@ -32,7 +32,7 @@ import org.apache.iceberg.util.PropertyUtil;
  * appends, and there omits the file sizes from the summary. Iceberg removes files, merges the small
  * manifests of earlier commits and writes the manifest list.
  */
-public final class ManifestUpdate extends BaseOverwriteFiles {
+final class ManifestUpdate extends BaseOverwriteFiles {
   private static final int CONCURRENT_MANIFEST_COUNT = 4;
 
   /** The manifest that lists the files of an earlier one as deleted, and their totals. */
@@ -48,19 +48,18 @@ public final class ManifestUpdate extends BaseOverwriteFiles {
   private boolean removesAllFiles;
   private boolean usesIcebergFilter;
 
-  public ManifestUpdate(
-      TableOperations operations, List<OutputManifest> manifests, boolean keepsAllRows) {
+  ManifestUpdate(TableOperations operations, List<OutputManifest> manifests, boolean keepsAllRows) {
     super(operations.current().location(), operations);
     this.manifests = manifests;
     this.keepsAllRows = keepsAllRows;
   }
 
-  public void removeAllFiles() {
+  void removeAllFiles() {
     removesAllFiles = true;
     overwriteByRowFilter(Expressions.alwaysTrue());
   }
 
-  public void replacePartitions(Collection<StructLike> partitions) {
+  void replacePartitions(Collection<StructLike> partitions) {
     partitions.forEach(partition -> dropPartition(current().defaultSpecId(), partition));
   }
 

@@ -29,11 +29,11 @@ import org.apache.iceberg.util.NaNUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the partitions that an overwrite replaces as a filter on rows. */
-public final class ReplacedPartitions {
+final class ReplacedPartitions {
   private ReplacedPartitions() {}
 
   /** Matches the target's cleared partitions. */
-  public static Expression createFilter(TableTarget target) {
+  static Expression createFilter(TableTarget target) {
     return combineDisjuncts(
         target.clearedPartitions().stream()
             .distinct()
@@ -47,8 +47,7 @@ public final class ReplacedPartitions {
   }
 
   /** Returns whether each PARTITION clause selects one partition, and {@code written} has it. */
-  public static boolean areAllWritten(
-      PartitionSpec spec, TableTarget target, Set<StructLike> written) {
+  static boolean areAllWritten(PartitionSpec spec, TableTarget target, Set<StructLike> written) {
     for (var values : target.clearedPartitions()) {
       StructLike partition = GenericRecord.create(spec.partitionType());
       for (int i = 0; i < values.size(); i++) {
@@ -69,7 +68,7 @@ public final class ReplacedPartitions {
    * Refuses a file of an earlier partition spec that may have rows of a replaced partition, which
    * Iceberg would keep. A file that lies entirely in a cleared partition is removed with it.
    */
-  public static void checkEarlierSpecs(
+  static void checkEarlierSpecs(
       Store store, TableMetadata table, TableTarget target, Set<StructLike> written) {
 
     Manifests manifests = new Manifests(store, table);

@@ -82,7 +82,7 @@ public final class SnapshotBuilder {
     return output;
   }
 
-  public Snapshot buildSnapshot(TableMetadata table) {
+  Snapshot buildSnapshot(TableMetadata table) {
     operations.setMetadata(addWriterDefaults(table));
     if (rewrite != null) {
       rewrite.removeFiles(table);

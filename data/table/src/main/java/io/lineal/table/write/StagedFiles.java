@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a job's files before they are published: someone may have deleted their directory. */
-public final class StagedFiles {
+final class StagedFiles {
   private static final int CONCURRENT_CHECK_COUNT = 16;
 
   /** Bounds the memory that is held between two checks, to about 8 MB. */
@@ -36,19 +36,19 @@ public final class StagedFiles {
   private final CommitRequest request;
   private @Nullable Map<String, Long> decodedSizes;
 
-  public StagedFiles(Store store, CommitRequest request) {
+  StagedFiles(Store store, CommitRequest request) {
     this.store = store;
     this.request = request;
   }
 
   /** Returns whether the check of the data files takes one request. */
-  public boolean hasFewFiles() {
+  boolean hasFewFiles() {
     return request.files().manifests().stream().mapToLong(OutputManifest::fileCount).sum()
         <= FILES_PER_REQUEST;
   }
 
   /** Throws COMMIT_CONFLICT unless each manifest is intact, and each data file has its size. */
-  public void checkFilesExist() {
+  void checkFilesExist() {
     TableTarget target = request.target();
     String prefix = JobLayout.getDataDirectory(target, request.jobId()) + "/";
     Map<String, Long> sizesByName = readManifests(target, () -> loadSizes(prefix));
@@ -166,7 +166,7 @@ public final class StagedFiles {
   }
 
   /** Runs a reader of the job's own manifests, whose loss is a conflict and no changed input. */
-  public static <T> T readManifests(TableTarget target, Supplier<T> reader) {
+  static <T> T readManifests(TableTarget target, Supplier<T> reader) {
     try {
       return reader.get();
     } catch (ObjectChangedException e) {

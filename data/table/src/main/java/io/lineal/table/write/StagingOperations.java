@@ -28,8 +28,7 @@ public final class StagingOperations implements TableOperations {
   private final String outputDirectory;
   private final long snapshotId;
 
-  public StagingOperations(
-      Store store, TableMetadata metadata, String outputDirectory, long snapshotId) {
+  StagingOperations(Store store, TableMetadata metadata, String outputDirectory, long snapshotId) {
     this.metadata = metadata;
     this.io = new StoreFileIO(store);
     this.outputDirectory = outputDirectory;
@@ -62,7 +61,7 @@ public final class StagingOperations implements TableOperations {
   }
 
   /** Bases the next snapshot of an update on a later version of its table. */
-  public void setMetadata(TableMetadata metadata) {
+  void setMetadata(TableMetadata metadata) {
     this.metadata = metadata;
   }
 

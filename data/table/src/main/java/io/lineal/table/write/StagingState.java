@@ -44,7 +44,7 @@ public final class StagingState {
     destinationCheck.run();
   }
 
-  public SnapshotBuilder getBuilder(TableMetadata table, long snapshotId) {
+  SnapshotBuilder getBuilder(TableMetadata table, long snapshotId) {
     if (builder == null || !builder.fitsTable(table)) {
       builder = new SnapshotBuilder(store, request, table, snapshotId);
     }

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * the directory at any time. If only a slower removal had listed them, the job could find them
  * intact, commit them to a new table, and lose them afterwards.
  */
-public final class DeletionList {
+final class DeletionList {
   private static final String PREFIX = "_deleting-v";
   private static final Pattern NAME = Pattern.compile(PREFIX + "(\\d{1,18})");
 
@@ -34,7 +34,7 @@ public final class DeletionList {
   }
 
   /** Deletes the lists that an interrupted removal or a delayed request has left. */
-  public static void deleteFinishedLists(Store store, VersionListing listing) {
+  static void deleteFinishedLists(Store store, VersionListing listing) {
     for (Store.ObjectInfo object : listing.objects()) {
       Matcher name = NAME.matcher(Uris.getFileName(object.uri()));
       if (name.matches() && Long.parseLong(name.group(1)) <= listing.lastDroppedVersion()) {

@@ -10,18 +10,14 @@ import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.NumberedObjects;
 import io.lineal.storage.ObjectChangedException;
 import io.lineal.storage.Store;
-import io.lineal.storage.StoreCapability;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.TableCreation;
 import io.lineal.table.iceberg.IcebergErrors;
 import io.lineal.table.iceberg.MetadataChecksum;
-import io.lineal.table.iceberg.MetadataFiles;
 import io.lineal.table.iceberg.StoreFileIO;
 import io.lineal.transaction.CommitBlockedException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -178,7 +174,9 @@ public final class DirectoryTable implements CatalogTable {
 
   private CommitReads startReads(@Nullable TableMetadata base) {
     return new CommitReads(
-        base, startBaseCheck(base), BackgroundRequest.start(location, this::findAtomicHintVersion));
+        base,
+        startBaseCheck(base),
+        BackgroundRequest.start(location, openHint()::findAtomicHintVersion));
   }
 
   private BackgroundRequest<Boolean> startBaseCheck(@Nullable TableMetadata base) {
@@ -223,7 +221,7 @@ public final class DirectoryTable implements CatalogTable {
         RecentVersions.recordVersion(location, version);
         hintExecutor.execute(
             () -> {
-              if (hintVersion.isEmpty() || !tryReplaceHint(hintVersion.get(), version)) {
+              if (hintVersion.isEmpty() || !openHint().tryReplaceHint(hintVersion.get(), version)) {
                 tryUpdateVersionHint();
               }
             });
@@ -323,65 +321,14 @@ public final class DirectoryTable implements CatalogTable {
     }
   }
 
-  /**
-   * Points {@code version-hint.text}, which other engines trust, at the latest version. The write
-   * is conditional, so that a delayed one cannot set an older version. A file system cannot check
-   * that atomically, so each writer also checks again after its write.
-   */
   @Override
   public void updateVersionHint() {
-    String rejectedVersion = null;
-    while (true) {
-      // Read before the listing, so that a write replaces no hint of a later version.
-      Store.ObjectInfo hint = store.findObject(getHintUri());
-      VersionListing listing = listVersions();
-      if (listing.urisByVersion().isEmpty()) {
-        if (hint != null && listing.lastDroppedVersion() > 0 && !listing.hasTable()) {
-          // The hint was written after DROP TABLE, and other engines would report a damaged table.
-          store.deleteObjects(List.of(getHintUri()));
-          continue;
-        }
-        return;
-      }
-      byte[] content =
-          Long.toString(findLastVersion(listing.urisByVersion().lastKey()))
-              .getBytes(StandardCharsets.UTF_8);
-      if (hint == null) {
-        ConditionalWrites.claimKey(store, getHintUri(), content);
-      } else if (Arrays.equals(store.readObject(getHintUri()), content)) {
-        return;
-      } else if (hint.version().equals(rejectedVersion)) {
-        // The server does not implement If-Match, and a stale hint would hide every later commit.
-        store.putObject(getHintUri(), List.of(ByteBuffer.wrap(content)));
-      } else if (!store.putIfVersion(getHintUri(), hint.version(), content)) {
-        rejectedVersion = hint.version();
-      }
-    }
-  }
-
-  /** Returns the hint's object version, if the store can compare and replace it atomically. */
-  private Optional<String> findAtomicHintVersion() {
-    try {
-      return !Uris.hasCapability(location, StoreCapability.ATOMIC_REPLACEMENT)
-          ? Optional.empty()
-          : Optional.ofNullable(store.findObject(getHintUri())).map(Store.ObjectInfo::version);
-    } catch (LinealException _) {
-      return Optional.empty();
-    }
-  }
-
-  private boolean tryReplaceHint(String hintVersion, long tableVersion) {
-    try {
-      return store.putIfVersion(
-          getHintUri(), hintVersion, Long.toString(tableVersion).getBytes(StandardCharsets.UTF_8));
-    } catch (LinealException _) {
-      return false;
-    }
+    openHint().updateVersionHint();
   }
 
   @Override
   public boolean lacksVersionHint() {
-    return store.findObject(getHintUri()) == null;
+    return store.findObject(openHint().getHintUri()) == null;
   }
 
   @Override
@@ -452,11 +399,11 @@ public final class DirectoryTable implements CatalogTable {
   }
 
   /** A listing is not atomic, so it may miss the newest versions. */
-  private long findLastVersion(long listedVersion) {
+  long findLastVersion(long listedVersion) {
     return NumberedObjects.findLastNumber(store, this::formatVersionUri, listedVersion);
   }
 
-  private VersionListing listVersions() {
+  VersionListing listVersions() {
     return VersionListing.listVersions(store, getMetadataDirectory());
   }
 
@@ -486,11 +433,11 @@ public final class DirectoryTable implements CatalogTable {
     return Long.parseLong(name.group(1));
   }
 
-  private String formatVersionUri(long version) {
-    return getMetadataDirectory() + "/v" + version + ".metadata.json";
+  private VersionHint openHint() {
+    return new VersionHint(store, this);
   }
 
-  private String getHintUri() {
-    return getMetadataDirectory() + "/" + MetadataFiles.HINT_NAME;
+  private String formatVersionUri(long version) {
+    return getMetadataDirectory() + "/v" + version + ".metadata.json";
   }
 }

@@ -84,7 +84,7 @@ public final class DroppedTables {
    * Keeps the requests in flight from creating the table that {@code catalog} has loaded as
    * missing, by committing a dropped table in its place. Does nothing if one of them has applied.
    */
-  public static void preventCreation(Store store, DirectoryTable catalog) {
+  static void preventCreation(Store store, DirectoryTable catalog) {
     TableMetadata table =
         TableMetadata.newTableMetadata(
             new Schema(),
@@ -135,7 +135,7 @@ public final class DroppedTables {
   }
 
   /** Returns whether a job has dropped a table in the directory {@code location}. */
-  public static boolean hasRecordedDrop(Store store, String location) {
+  static boolean hasRecordedDrop(Store store, String location) {
     DirectoryTable catalog = new DirectoryTable(store, location);
     return DefinitionChanges.isDropped(catalog.loadMetadata())
         || findLastVersion(store.listDirectory(catalog.getMetadataDirectory())) > 0;

@@ -42,7 +42,7 @@ public record VersionListing(
   private static final Pattern TEMPORARY_NAME =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}\\..*");
 
-  public static VersionListing listVersions(Store store, String metadataDirectory) {
+  static VersionListing listVersions(Store store, String metadataDirectory) {
     Store.DirectoryListing listing = store.listDirectory(metadataDirectory);
     NavigableMap<Long, String> urisByVersion = new TreeMap<>();
     List<String> foreignUris = new ArrayList<>();

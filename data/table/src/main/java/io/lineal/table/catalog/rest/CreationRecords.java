@@ -23,37 +23,37 @@ public final class CreationRecords implements TableCreation, CreationAttempts.Na
   private static final System.Logger LOGGER = System.getLogger(CreationRecords.class.getName());
 
   private final Store store;
-  private final RestTable catalog;
+  private final RestTable catalogTable;
   private final String location;
   private final @Nullable TableMetadata current;
   private final String directoryUri;
 
   /** {@code current} is the table that has the name, which another job may have located. */
-  public CreationRecords(
+  CreationRecords(
       Store store,
-      RestTable catalog,
+      RestTable catalogTable,
       TableTarget target,
       String jobId,
       @Nullable TableMetadata current) {
     this.store = store;
-    this.catalog = catalog;
+    this.catalogTable = catalogTable;
     this.location = target.location();
     this.current = current;
     // REST tables can share a location.
     directoryUri =
         JobLayout.getMetadataDirectory(target, jobId)
             + "/_creation-"
-            + UUID.nameUUIDFromBytes(catalog.getAddress().getBytes(StandardCharsets.UTF_8));
+            + UUID.nameUUIDFromBytes(catalogTable.getAddress().getBytes(StandardCharsets.UTF_8));
   }
 
   @Override
   public Attempt startAttempt(BooleanSupplier hasOutcome) {
-    return new RestCreation(catalog, openAttempts(), hasOutcome);
+    return new RestCreation(catalogTable, openAttempts(), hasOutcome);
   }
 
   @Override
   public void checkUnreserved() {
-    NameReservations.checkUnreserved(catalog);
+    NameReservations.checkUnreserved(catalogTable);
   }
 
   @Override
@@ -105,7 +105,7 @@ public final class CreationRecords implements TableCreation, CreationAttempts.Na
 
   @Override
   public boolean dropTransitTable(String transitName) {
-    return new TransitTable(catalog, transitName).dropTable();
+    return new TransitTable(catalogTable, transitName).dropTable();
   }
 
   @Override

@@ -14,32 +14,32 @@ import java.util.UUID;
  * found the name free, and then finds no reservation, collides with the table that the swap has put
  * there.
  */
-public final class NameReservations {
+final class NameReservations {
   private NameReservations() {}
 
   /** Returns a name that matches {@link RestTable#CHANGE_TRANSIT_NAME}, and so is not listed. */
-  public static String formatName(String tableName, String jobId) {
+  static String formatName(String tableName, String jobId) {
     return formatPrefix(tableName) + jobId.replace('-', '_') + "_0";
   }
 
   /** Returns a name that is not listed either, but reserves nothing. */
-  public static String formatReleasedName(String reservationName) {
+  static String formatReleasedName(String reservationName) {
     return reservationName.replaceFirst("reserved", "released");
   }
 
   /** Returns whether {@code name} is that of any job's reservation for {@code tableName}. */
-  public static boolean isReservation(String name, String tableName) {
+  static boolean isReservation(String name, String tableName) {
     return name.startsWith(formatPrefix(tableName));
   }
 
   /** Must follow the load that has found {@code missingTable} missing. */
-  public static void checkUnreserved(RestTable missingTable) {
+  static void checkUnreserved(RestTable missingTable) {
     List<String> names = new ArrayList<>(missingTable.listSiblingNames());
     names.removeIf(name -> !isReservation(name, missingTable.getName()));
     if (!names.isEmpty()) {
       // A gateway's second copy of a creation can restore the reservation of an ended swap.
       String namespaceUrl = missingTable.getNamespaceUrl();
-      for (String name : new FreedNames(namespaceUrl).loadReleasedReservations()) {
+      for (String name : new NameTombstones(namespaceUrl).loadReleasedReservations()) {
         if (names.remove(name)) {
           var _ = new Placeholders(namespaceUrl).tryDelete("tables", name);
         }

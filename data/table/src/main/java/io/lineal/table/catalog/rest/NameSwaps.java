@@ -54,7 +54,7 @@ record NameSwaps(RestCatalogClient client, String jobId) {
         && obsoleteReservations.contains(formatReservation(destination))
         && !isFilled(destination, laterChanges)) {
       client
-          .openFreedNames(destination.namespace())
+          .openTombstones(destination.namespace())
           .recordRelease(formatReservation(destination).name());
     }
     obsoleteReservations.stream()

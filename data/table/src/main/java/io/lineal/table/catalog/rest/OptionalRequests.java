@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * Sends the requests for placeholders and reservations, without which a statement runs if the
  * catalog, its gateway or the token does not allow them.
  */
-public final class OptionalRequests {
+final class OptionalRequests {
   private static final System.Logger LOGGER = System.getLogger(OptionalRequests.class.getName());
   private static final int MAX_ATTEMPT_COUNT = 3;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -22,7 +22,7 @@ public final class OptionalRequests {
    * Returns a success or a permanent refusal, and throws after a transient failure. Unlike an
    * outage or an expired token, a refused endpoint stays refused while {@code namespaceUrl} works.
    */
-  public static Response sendRequest(String namespaceUrl, Supplier<Response> request) {
+  static Response sendRequest(String namespaceUrl, Supplier<Response> request) {
     for (int attempt = 1; ; attempt++) {
       Response response = request.get();
       if (isDefinite(response)) {
@@ -45,7 +45,7 @@ public final class OptionalRequests {
   }
 
   /** Implements {@code CatalogClient.readViewsIfRouted}. */
-  public static <T> T readViewsIfRouted(String namespaceUrl, Supplier<T> reader, T fallback) {
+  static <T> T readViewsIfRouted(String namespaceUrl, Supplier<T> reader, T fallback) {
     try {
       return reader.get();
     } catch (CommitBlockedException e) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The empty tables and views that keep a name occupied in one namespace of a REST catalog. */
 public record Placeholders(String namespaceUrl) {
-  public static final String PROPERTY = "lineal.placeholder";
+  static final String PROPERTY = "lineal.placeholder";
 
   private static final String EXPIRY_PROPERTY = "lineal.placeholder.expires-at-ms";
   private static final Map<String, Object> SCHEMA =
@@ -24,7 +24,7 @@ public record Placeholders(String namespaceUrl) {
           "fields",
           List.of(Map.of("id", 1, "name", "unused", "type", "int", "required", false)));
 
-  public static boolean isPlaceholder(@Nullable TableMetadata table) {
+  static boolean isPlaceholder(@Nullable TableMetadata table) {
     return table != null && table.properties().containsKey(PROPERTY);
   }
 

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a table of a REST catalog by its UUID, for which the protocol has no request. */
-public final class RenamedTables {
+final class RenamedTables {
   private static final int MAX_LOAD_COUNT = 200;
 
   private RenamedTables() {}
@@ -14,7 +14,7 @@ public final class RenamedTables {
    * Returns null unless exactly one readable table in the namespace of {@code formerName} has
    * {@code uuid}; registering a metadata file duplicates it. A large namespace is not searched.
    */
-  public static @Nullable RestTable findTable(RestTable formerName, String uuid) {
+  static @Nullable RestTable findTable(RestTable formerName, String uuid) {
     List<String> names = formerName.listSiblingNames();
     if (names.size() > MAX_LOAD_COUNT) {
       return null;

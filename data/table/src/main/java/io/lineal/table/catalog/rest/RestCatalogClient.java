@@ -74,7 +74,7 @@ public final class RestCatalogClient extends ServiceCatalogClient {
         .path("properties")
         .properties()
         .forEach(entry -> properties.put(entry.getKey(), entry.getValue().asText()));
-    properties.keySet().removeIf(key -> key.startsWith(FreedNames.PROPERTY_PREFIX));
+    properties.keySet().removeIf(key -> key.startsWith(NameTombstones.PROPERTY_PREFIX));
     return properties;
   }
 
@@ -216,11 +216,11 @@ public final class RestCatalogClient extends ServiceCatalogClient {
     TransitName transit = new TransitName(this, context, source);
     transit.checkNotUndone(
         () -> Optional.ofNullable(openTable(source).loadMetadata()).filter(isExpected).isPresent());
-    FreedNames freedNames = openFreedNames(destination.namespace());
-    freedNames.fenceName("tables", destination.name());
+    NameTombstones tombstones = openTombstones(destination.namespace());
+    tombstones.fenceName("tables", destination.name());
     boolean isMoved =
         transit.moveTable(isExpected, name -> renameObject("tables", name, destination));
-    freedNames.renewFence("tables", destination.name());
+    tombstones.renewFence("tables", destination.name());
     return isMoved;
   }
 
@@ -236,11 +236,11 @@ public final class RestCatalogClient extends ServiceCatalogClient {
         .flatMap(change -> Stream.ofNullable(NameSwaps.findFreedName(this, change)))
         .map(TableIdentifier::namespace)
         .distinct()
-        .forEach(namespace -> openFreedNames(namespace).deleteExpired());
+        .forEach(namespace -> openTombstones(namespace).deleteExpired());
   }
 
-  FreedNames openFreedNames(Namespace namespace) {
-    return new FreedNames(formatUrl(namespace));
+  NameTombstones openTombstones(Namespace namespace) {
+    return new NameTombstones(formatUrl(namespace));
   }
 
   Response createPlaceholderTable(TableIdentifier identifier) {
@@ -275,7 +275,7 @@ public final class RestCatalogClient extends ServiceCatalogClient {
   @Override
   public void releaseTransitNames(Namespace namespace, List<String> jobIds) {
     List<String> prefixes = jobIds.stream().map(TransitName::formatPrefix).toList();
-    openFreedNames(namespace)
+    openTombstones(namespace)
         .releaseTransitNames(name -> prefixes.stream().anyMatch(name::startsWith));
   }
 
@@ -343,10 +343,10 @@ public final class RestCatalogClient extends ServiceCatalogClient {
       ChangeContext context) {
     RestViewWriter writer = new RestViewWriter(this, identifier, context);
     if (base == null) {
-      FreedNames freedNames = openFreedNames(identifier.namespace());
-      freedNames.fenceName("views", identifier.name());
+      NameTombstones tombstones = openTombstones(identifier.namespace());
+      tombstones.fenceName("views", identifier.name());
       writer.createView(updated);
-      freedNames.renewFence("views", identifier.name());
+      tombstones.renewFence("views", identifier.name());
     } else {
       writer.replaceView(base, updated);
     }

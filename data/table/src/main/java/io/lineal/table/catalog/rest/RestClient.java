@@ -241,7 +241,7 @@ public final class RestClient {
     return sendWithRenewal("POST", url, body, Map.of());
   }
 
-  public static Response postJson(String url, Map<String, Object> request) {
+  static Response postJson(String url, Map<String, Object> request) {
     return postRequest(
         url, Serialization.JSON.valueToTree(request).toString().getBytes(StandardCharsets.UTF_8));
   }

@@ -14,18 +14,18 @@ import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** One of the {@link CreationAttempts} of a table in a REST catalog. */
-public final class RestCreation implements TableCreation.Attempt {
-  private final RestTable catalog;
-  private final FreedNames freedNames;
+final class RestCreation implements TableCreation.Attempt {
+  private final RestTable catalogTable;
+  private final NameTombstones tombstones;
   private final CreationAttempts attempts;
   private final BooleanSupplier hasOutcome;
   private List<String> namespaceLevels = List.of();
   private @Nullable TransitTable transit;
 
   /** {@code hasOutcome} tells whether the transaction has ended. */
-  public RestCreation(RestTable catalog, CreationAttempts attempts, BooleanSupplier hasOutcome) {
-    this.catalog = catalog;
-    this.freedNames = new FreedNames(catalog.getNamespaceUrl());
+  RestCreation(RestTable catalogTable, CreationAttempts attempts, BooleanSupplier hasOutcome) {
+    this.catalogTable = catalogTable;
+    this.tombstones = new NameTombstones(catalogTable.getNamespaceUrl());
     this.attempts = attempts;
     this.hasOutcome = hasOutcome;
   }
@@ -33,17 +33,17 @@ public final class RestCreation implements TableCreation.Attempt {
   /** Like {@link RestTable#stageTable}. Also finds out whether a transit name is possible. */
   @Override
   public TableMetadata stageTable(TableMetadata table) {
-    TableMetadata staged = catalog.stageTable(table);
-    namespaceLevels = catalog.loadNamespaceLevels();
+    TableMetadata staged = catalogTable.stageTable(table);
+    namespaceLevels = catalogTable.loadNamespaceLevels();
     try {
-      freedNames.fenceName("tables", catalog.getName());
+      tombstones.fenceName("tables", catalogTable.getName());
     } catch (LinealException e) {
       throw CommitBlockedException.translateReadFailure(e);
     }
-    if (!TransitTable.canRename(catalog, namespaceLevels)) {
+    if (!TransitTable.canRename(catalogTable, namespaceLevels)) {
       return staged;
     }
-    TransitTable candidate = TransitTable.createUnique(catalog);
+    TransitTable candidate = TransitTable.createUnique(catalogTable);
     // A catalog can tie the permission to create, or the location, to the name.
     TableMetadata accepted = candidate.openCatalog().tryStageTable(table);
     transit = accepted == null ? null : candidate;
@@ -57,7 +57,7 @@ public final class RestCreation implements TableCreation.Attempt {
             ? tryCreateDirectly(table, hasChange)
             : tryCreateAndRename(transit, table, hasChange);
     if (isCreated) {
-      freedNames.renewFence("tables", catalog.getName());
+      tombstones.renewFence("tables", catalogTable.getName());
     }
     return isCreated;
   }
@@ -100,7 +100,7 @@ public final class RestCreation implements TableCreation.Attempt {
     attempts.revokeAttempt(source.name());
     return response.isCatalogError(404)
         ? isApplied(loadTable(), hasChange)
-        : catalog.resolveCreation(response, hasChange);
+        : catalogTable.resolveCreation(response, hasChange);
   }
 
   private boolean tryCreateDirectly(TableMetadata table, Predicate<TableMetadata> hasChange) {
@@ -110,15 +110,15 @@ public final class RestCreation implements TableCreation.Attempt {
     }
     boolean isUnanswered = true;
     try {
-      Response response = catalog.sendCreation(table);
-      boolean hasReplied = catalog.hasReplied(response, hasChange);
+      Response response = catalogTable.sendCreation(table);
+      boolean hasReplied = catalogTable.hasReplied(response, hasChange);
       isUnanswered =
           !hasReplied
               && (response.isSuccess() || response.getMeaning() == RestClient.Meaning.NO_EVIDENCE);
       if (response.isDenial() || response.getMeaning() == RestClient.Meaning.REFUSAL) {
         attempts.markUnapplied(name);
       }
-      return hasReplied || catalog.resolveCreation(response, hasChange);
+      return hasReplied || catalogTable.resolveCreation(response, hasChange);
     } catch (CommitRejectedException e) {
       isUnanswered = false;
       throw e;
@@ -140,7 +140,7 @@ public final class RestCreation implements TableCreation.Attempt {
 
   private @Nullable TableMetadata loadTable() {
     try {
-      return catalog.loadMetadata();
+      return catalogTable.loadMetadata();
     } catch (LinealException e) {
       throw CommitBlockedException.translateReadFailure(e);
     }

@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reads the JSON replies of a REST catalog, of which a listing can have several. */
-public final class RestPages {
+final class RestPages {
   private RestPages() {}
 
   /** Returns the elements of the array {@code field} in {@code firstPage} and all later pages. */
-  public static List<JsonNode> readEntries(Response firstPage, String field) {
+  static List<JsonNode> readEntries(Response firstPage, String field) {
     String url = firstPage.url();
     List<JsonNode> entries = new ArrayList<>();
     for (JsonNode page = parsePage(firstPage); ; ) {
@@ -39,13 +39,13 @@ public final class RestPages {
   }
 
   /** Throws unless {@code response} is a success with a JSON object. */
-  public static JsonNode parsePage(Response response) {
+  static JsonNode parsePage(Response response) {
     String body = response.getSuccessBody();
     return IcebergErrors.translateErrors(
         response.url(), () -> Serialization.JSON.readValue(body, ObjectNode.class));
   }
 
-  public static String encodeText(String text) {
+  static String encodeText(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 }

@@ -46,10 +46,10 @@ import org.jspecify.annotations.Nullable;
 /** One table of an Iceberg REST catalog. */
 public final class RestTable implements CatalogTable {
 
-  public static final String DEFAULT_LEVEL_SEPARATOR = "%1F";
+  static final String DEFAULT_LEVEL_SEPARATOR = "%1F";
 
   /** The name that an object has during one change of one job. */
-  public static final Pattern CHANGE_TRANSIT_NAME = Pattern.compile("_lineal_\\w+_\\d+");
+  static final Pattern CHANGE_TRANSIT_NAME = Pattern.compile("_lineal_\\w+_\\d+");
 
   private static final int MAX_SIBLING_COUNT = 4;
 
@@ -165,7 +165,7 @@ public final class RestTable implements CatalogTable {
   }
 
   /** Returns the tables of this namespace, or none if the catalog or the token lists none. */
-  public List<String> listSiblingNames() {
+  List<String> listSiblingNames() {
     try {
       Response response =
           OptionalRequests.sendRequest(
@@ -331,7 +331,7 @@ public final class RestTable implements CatalogTable {
   }
 
   /** {@code levelSeparator} is percent-encoded, as in the catalog's configuration. */
-  public TableIdentifier parseIdentifier(String levelSeparator) {
+  TableIdentifier parseIdentifier(String levelSeparator) {
     return TableIdentifier.of(
         Namespace.of(
             Stream.of(Uris.getFileName(getNamespaceUrl()).split(Pattern.quote(levelSeparator), -1))

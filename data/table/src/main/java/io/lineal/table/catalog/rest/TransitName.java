@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  * leaves such a name by a rename to the next transit name, which is protected in the same way.
  *
  * <p>A reply does not prove that a gateway has no second copy, so an answered rename is recorded in
- * the namespace's {@link FreedNames}.
+ * the namespace's {@link NameTombstones}.
  */
-public final class TransitName {
+final class TransitName {
   private static final String PREFIX = "_lineal_";
   private static final Pattern NAME_WITH_JOB_ID =
       Pattern.compile(PREFIX + "\\d{8}_\\d{9}_\\w+_\\d+");
@@ -53,7 +53,7 @@ public final class TransitName {
     identifier = TableIdentifier.of(source.namespace(), formatName(context));
   }
 
-  public static String formatName(ChangeContext context) {
+  static String formatName(ChangeContext context) {
     return formatPrefix(context.jobId()) + context.changeIndex();
   }
 
@@ -196,7 +196,7 @@ public final class TransitName {
         // A source that is a transit name is about to get its own placeholder.
         BooleanSupplier isReused = () -> !source.equals(origin) || loader.apply(source) != null;
         client
-            .openFreedNames(source.namespace())
+            .openTombstones(source.namespace())
             .recordName(kind, source.name(), identifier.name(), isReused);
         if (loader.apply(identifier) != null) {
           // The repetition gives the object its name back.

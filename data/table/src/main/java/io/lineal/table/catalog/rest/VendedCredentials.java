@@ -15,7 +15,7 @@ import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /** The S3 credentials that a REST catalog gives this process for one table. */
-public final class VendedCredentials implements DelegatedAccess.Source {
+final class VendedCredentials implements DelegatedAccess.Source {
   static final String DELEGATION = "vended-credentials";
 
   /** For credentials that state no expiry. A refusal by the store also renews them. */
@@ -31,7 +31,7 @@ public final class VendedCredentials implements DelegatedAccess.Source {
     credentialsByPrefix = new RenewedValue<>(this::requestCredentials, System::nanoTime);
   }
 
-  public static boolean isUsedBy(String catalogUrl) {
+  static boolean isUsedBy(String catalogUrl) {
     return RestClient.AUTHENTICATOR.usesVendedCredentials(catalogUrl);
   }
 

@@ -15,9 +15,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The write probes that a killed coordinator leaves elsewhere than in a directory's own table. */
-final class OutsideProbes {
-  private OutsideProbes() {}
+/**
+ * Deletes the write probes that a killed coordinator has left. A probe is a temporary file that
+ * tests at submit whether a directory is writable. {@link JobCleaner} handles those in a directory
+ * table; this class handles external data directories, the locations that a catalog service has
+ * chosen, and the parents of new tables.
+ */
+final class WriteProbeCleaner {
+  private WriteProbeCleaner() {}
 
   /** Returns the number of deleted probes. */
   static int deleteProbes(Store store, List<TableTarget> targets) {

@@ -16,7 +16,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The names that recent drops and renames have freed in one namespace of a REST catalog.
+ * The tombstones of one namespace of a REST catalog: a property for each name that a recent drop or
+ * rename has freed. A table {@code t} is dropped by renaming it to a unique transit name, and
+ * deleting that.
  *
  * <p>A gateway can hold a second copy of the answered rename from {@code t} to a transit name. The
  * copy fails while {@code t} is free, and while the transit name is occupied. So a property of the
@@ -29,12 +31,12 @@ import java.util.stream.Collectors;
  *
  * <p>Each {@code kind} is "tables" or "views".
  */
-public record FreedNames(String namespaceUrl) {
+record NameTombstones(String namespaceUrl) {
   static final Duration RETENTION = CatalogClient.PLACEHOLDER_RETENTION;
 
-  public static final String PROPERTY_PREFIX = "lineal.freed.";
+  static final String PROPERTY_PREFIX = "lineal.freed.";
 
-  private static final System.Logger LOGGER = System.getLogger(FreedNames.class.getName());
+  private static final System.Logger LOGGER = System.getLogger(NameTombstones.class.getName());
   private static final List<String> KINDS = List.of("tables", "views");
   private static final String RESERVATION_KIND = "reservations";
   private static final Pattern PROPERTY_VALUE = Pattern.compile("(?s)(\\d{1,18}):(\\w+):(.*)");
@@ -68,7 +70,7 @@ public record FreedNames(String namespaceUrl) {
    * Records that an object has left {@code name} through {@code transitName}. If the namespace
    * accepts no property, the placeholder is created at once.
    */
-  public void recordName(String kind, String name, String transitName, BooleanSupplier isReused) {
+  void recordName(String kind, String name, String transitName, BooleanSupplier isReused) {
     Entry entry = new Entry(transitName, kind, name);
     writeEntry(entry);
     List<Entry> entries = loadEntries();
@@ -81,7 +83,7 @@ public record FreedNames(String namespaceUrl) {
   }
 
   /** Must precede the request that gives {@code name} to an object. */
-  public void fenceName(String kind, String name) {
+  void fenceName(String kind, String name) {
     createPlaceholders(
         loadEntries().stream()
             .filter(entry -> entry.kind().equals(kind) && entry.name().equalsIgnoreCase(name))
@@ -89,12 +91,12 @@ public record FreedNames(String namespaceUrl) {
   }
 
   /** Must follow that request. It has applied, so a failure is only logged. */
-  public void renewFence(String kind, String name) {
+  void renewFence(String kind, String name) {
     runOrWarn(() -> fenceName(kind, name));
   }
 
   /** Records that the swap of a reservation has ended, so that a copy of it reserves nothing. */
-  public void recordRelease(String reservationName) {
+  void recordRelease(String reservationName) {
     writeEntry(new Entry(reservationName, RESERVATION_KIND, ""));
   }
 
@@ -106,12 +108,12 @@ public record FreedNames(String namespaceUrl) {
   }
 
   /** Deletes the placeholders and the properties that have expired. */
-  public void deleteExpired() {
+  void deleteExpired() {
     deleteUnneeded(loadEntries());
   }
 
   /** Deletes the properties and the expiring placeholders of some transit names. */
-  public void releaseTransitNames(Predicate<String> isReleased) {
+  void releaseTransitNames(Predicate<String> isReleased) {
     List<String> keys =
         loadEntries().stream()
             .map(Entry::transitName)
@@ -143,7 +145,7 @@ public record FreedNames(String namespaceUrl) {
     List<String> names = namesByKind.values().stream().flatMap(List::stream).toList();
     boolean deletesRestorable =
         namesByKind.size() == KINDS.size()
-            && names.stream().allMatch(FreedNames::isTransitName)
+            && names.stream().allMatch(NameTombstones::isTransitName)
             && !hasOftenFreedName(entries);
     Set<String> restorableNames =
         entries.stream()
@@ -175,7 +177,7 @@ public record FreedNames(String namespaceUrl) {
   /** Job ids start with their time, so the placeholders that expire first come first. */
   private void deletePlaceholders(String kind, List<String> names, Set<String> restorableNames) {
     Placeholders placeholders = new Placeholders(namespaceUrl);
-    for (String name : names.stream().filter(FreedNames::isTransitName).sorted().toList()) {
+    for (String name : names.stream().filter(NameTombstones::isTransitName).sorted().toList()) {
       Long expiryMillis = placeholders.loadExpiryMillis(kind, name);
       if (expiryMillis == null) {
         continue;

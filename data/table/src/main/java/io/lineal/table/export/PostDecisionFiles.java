@@ -16,16 +16,17 @@ import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * The files that were put in an export's directory after its decision. The staging table orders
- * neither other tools nor exports to a parent or a partition.
+ * The files that were put in an export's directory after its transaction was decided. An export
+ * that resumes after an interruption must not delete them: another tool, or an export to a parent
+ * or a partition, may have written them, and neither commits to this export's staging table.
  */
-final class LaterFiles {
+final class PostDecisionFiles {
   private final ExportDirectory destination;
   private final TableMetadata table;
   private final ExportedFiles export;
   private final Set<String> startedExportIds = new HashSet<>();
 
-  LaterFiles(ExportDirectory destination, TableMetadata table, ExportedFiles export) {
+  PostDecisionFiles(ExportDirectory destination, TableMetadata table, ExportedFiles export) {
     this.destination = destination;
     this.table = table;
     this.export = export;

@@ -28,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastVersion the last version of the table that has the references
  */
-record LostReferences(TableMetadata lastVersion, long snapshotId, Map<String, SnapshotRef> refs) {
+record RemovedReferences(
+    TableMetadata lastVersion, long snapshotId, Map<String, SnapshotRef> refs) {
   /** Returns those of any one snapshot, or null if no readable version shows a loss. */
-  static @Nullable LostReferences findReferences(
+  static @Nullable RemovedReferences findReferences(
       Store store, TableMetadata table, Collection<ExpiryIntents.Removal> removals) {
     List<String> logUris =
         table.previousFiles().stream().map(TableMetadata.MetadataLogEntry::file).toList();
@@ -48,7 +49,7 @@ record LostReferences(TableMetadata lastVersion, long snapshotId, Map<String, Sn
               ids.add(old.snapshotId());
             }
           }
-          LostReferences lost =
+          RemovedReferences lost =
               ids.isEmpty()
                   ? null
                   : findAfterBase(store, logUris.subList(index, logUris.size()), removal, ids);
@@ -62,7 +63,7 @@ record LostReferences(TableMetadata lastVersion, long snapshotId, Map<String, Sn
   }
 
   /** {@code logUris} starts with the base of {@code removal}. */
-  private static @Nullable LostReferences findAfterBase(
+  private static @Nullable RemovedReferences findAfterBase(
       Store store, List<String> logUris, ExpiryIntents.Removal removal, Set<Long> snapshotIds) {
     TableMetadata lastVersion = null;
     for (String uri : logUris.subList(1, logUris.size())) {
@@ -86,7 +87,7 @@ record LostReferences(TableMetadata lastVersion, long snapshotId, Map<String, Sn
     for (long id : snapshotIds) {
       Map<String, SnapshotRef> refs = Maps.filterValues(newRefs, ref -> ref.snapshotId() == id);
       if (!refs.isEmpty() && hasManifestList(store, lastVersion.snapshot(id))) {
-        return new LostReferences(lastVersion, id, refs);
+        return new RemovedReferences(lastVersion, id, refs);
       }
     }
     return null;

@@ -1,5 +1,0 @@
-/** Expires snapshots, and deletes the files that only they name. */
-@NullMarked
-package io.lineal.table.expiry;
-
-import org.jspecify.annotations.NullMarked;
