@@ -133,6 +133,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [slow-servers](slow-servers.md) | No second execution on a saturated server |
 | [spark-conventions](spark-conventions.md) | Reading files as Spark does in Spark's interfaces |
 | [malformed-rows](malformed-rows.md) | Keeping or dropping malformed rows, with an exact count |
+| [catalog-interface](catalog-interface.md) | One interface for all catalogs, and why the OAuth2 client is our own |
 | [catalog-credentials](catalog-credentials.md) | Credentials that each process gets from the catalog |
 | [lookup-prefetch](lookup-prefetch.md) | Using an idle store for the lookup and the commit |
 | [http-server](http-server.md) | Jetty in place of our own listener |
