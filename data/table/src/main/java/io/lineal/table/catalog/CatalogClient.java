@@ -174,10 +174,11 @@ public interface CatalogClient {
   }
 
   /**
-   * Returns whether a table has or is taking the name of {@code view}, in any letter case. Always
-   * false if the catalog itself refuses a table and a view of one name.
+   * Returns whether a table has or is taking the name of {@code view}, in any letter case, or a
+   * table or view has its {@linkplain #resolveAlias alias}. Always false if the catalog itself
+   * refuses a table and a view of one name.
    */
-  default boolean hasClashingTable(TableIdentifier view) {
+  default boolean hasClashingRelation(TableIdentifier view) {
     return false;
   }
 

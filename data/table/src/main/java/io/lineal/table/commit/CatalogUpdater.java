@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogUpdater {
   private static final String CLASHING_TABLE_CAUSE =
-      "another job is creating a table with that name. If that job was killed, a query of the name ends its transaction";
+      "another job is creating a table with that name, or has given a view another spelling of it. If that job was killed, a query of the name ends its transaction";
 
   private final CatalogClient client;
   private final Store store;
@@ -227,7 +227,7 @@ public final class CatalogUpdater {
    */
   private void withdrawClashingView(
       TableIdentifier identifier, CatalogChange.SetView change, ChangeContext context) {
-    if (change.base() == null && client.hasClashingTable(identifier)) {
+    if (change.base() == null && client.hasClashingRelation(identifier)) {
       dropOwnView(identifier, client.loadView(identifier), context);
       throw createConflict(CLASHING_TABLE_CAUSE);
     }
@@ -257,7 +257,7 @@ public final class CatalogUpdater {
     if (current == null && client.openTable(identifier).loadMetadata() != null) {
       throw createConflict("another writer has created a table with that name");
     }
-    if (current == null && client.hasClashingTable(identifier)) {
+    if (current == null && client.hasClashingRelation(identifier)) {
       throw createConflict(CLASHING_TABLE_CAUSE);
     }
     client.commitView(

@@ -269,7 +269,7 @@ public final class ExportPublisher {
               });
       store.putObject(attemptUri + "/" + ExportDirectory.SUCCESS_NAME, List.of());
       listEntries(attemptsUri, number -> number < getNumber(table)).forEach(this::discardAttempt);
-      checkNoLaterFiles(table, export, files);
+      checkNoPostDecisionFiles(table, export, files);
       // From here on, a publisher that has discarded this attempt makes the exchange fail.
       if (!isPending(table)) {
         return false;
@@ -282,7 +282,7 @@ public final class ExportPublisher {
     }
   }
 
-  private void checkNoLaterFiles(
+  private void checkNoPostDecisionFiles(
       TableMetadata table, ExportedFiles export, List<ExportedFiles.File> files) {
     if (interruptedTransactionUri != null) {
       new PostDecisionFiles(destination, table, export)
@@ -312,7 +312,7 @@ public final class ExportPublisher {
             .filter(
                 uri -> uri.equals(successUri) || isReplaced.test(uri.substring(prefix.length())))
             .toList();
-    checkNoLaterFiles(table, export, files);
+    checkNoPostDecisionFiles(table, export, files);
     List<String> otherUris = existingUris.stream().filter(uri -> !uri.equals(successUri)).toList();
     List<Supplier<PendingWrite>> fileWrites =
         files.stream()

@@ -95,6 +95,7 @@ public final class TableResolver {
       return null;
     }
     CatalogClient client = getWarehouse();
+    parts = client.resolveAlias(parts);
     TableIdentifier identifier =
         new CatalogNames(client)
             .findView(

@@ -3,6 +3,8 @@ package io.lineal.testing.ddl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.LinealException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,15 +92,22 @@ class DefaultNamespaceTest extends CatalogFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"spark_catalog., default.", "default., spark_catalog."})
+  @CsvSource({
+    "TABLE spark_catalog., TABLE default.", "TABLE default., TABLE spark_catalog.",
+    "TABLE spark_catalog., VIEW default.", "TABLE default., VIEW spark_catalog.",
+    "VIEW spark_catalog., TABLE default.", "VIEW default., TABLE spark_catalog.",
+    "VIEW spark_catalog., VIEW default.", "VIEW default., VIEW spark_catalog."
+  })
   void overlappingJobsCannotCreateBothSpellings(String first, String second) {
     assertThatThrownBy(
             () ->
                 runAroundAction(
-                    "CREATE TABLE %s$N_t AS SELECT 1 a".formatted(first),
-                    () -> runJob("CREATE TABLE %s$N_t AS SELECT 2 a".formatted(second))))
-        .hasMessageContaining("has its name");
+                    "CREATE %s$N_t AS SELECT 1 a".formatted(first),
+                    () -> runJob("CREATE %s$N_t AS SELECT 2 a".formatted(second))))
+        .isInstanceOfSatisfying(
+            LinealException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT));
 
-    assertThat(readRows("TABLE " + first + "$N_t")).containsExactly("2");
+    assertThat(readRows("SELECT * FROM spark_catalog.$N_t, default.$N_t")).containsExactly("2|2");
   }
 }

@@ -245,9 +245,28 @@ public final class DirectoryCatalogClient implements CatalogClient {
     replaceView(identifier, base, ViewMetadataParser.toJson(located), context);
   }
 
-  /** A creation's marker counts until its table exists, so the markers are read first. */
   @Override
-  public boolean hasClashingTable(TableIdentifier view) {
+  public boolean hasClashingRelation(TableIdentifier view) {
+    List<String> alias = DefaultNamespace.findAlias(CatalogNames.listParts(view));
+    // The listings of this instance may be older than the view.
+    return hasTableOrCreation(view)
+        || (alias != null
+            && new DirectoryNames(store, rootUri)
+                .listSpellings(alias.subList(0, alias.size() - 1)).stream()
+                    .map(
+                        levels ->
+                            TableIdentifier.of(CatalogNames.createNamespace(levels), view.name()))
+                    .anyMatch(
+                        other ->
+                            hasTableOrCreation(other) || hasView(other.namespace(), other.name())));
+  }
+
+  private boolean hasView(Namespace namespace, String name) {
+    return listViews(namespace).stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  /** A creation's marker counts until its table exists, so the markers are read first. */
+  private boolean hasTableOrCreation(TableIdentifier view) {
     return listChildNames(view.namespace()).stream()
         .filter(view.name()::equalsIgnoreCase)
         .map(name -> locateDirectory(CatalogNames.appendLevel(view.namespace(), name)))
@@ -332,8 +351,7 @@ public final class DirectoryCatalogClient implements CatalogClient {
             namespace -> namespace.isEmpty() || classifyDirectory(namespace) == EntryKind.NAMESPACE)
         .anyMatch(
             namespace ->
-                hasChildTable(namespace, parts.getLast())
-                    || listViews(namespace).stream().anyMatch(parts.getLast()::equalsIgnoreCase));
+                hasChildTable(namespace, parts.getLast()) || hasView(namespace, parts.getLast()));
   }
 
   private boolean hasChildTable(Namespace parent, String name) {
