@@ -59,7 +59,7 @@ public record ExportDirectory(Store store, String uri) {
   }
 
   /** Has an object that is named after the sequence number of the last published snapshot. */
-  String getMarkersUri() {
+  public String getMarkersUri() {
     return getStagingUri() + "/_published";
   }
 
@@ -82,7 +82,7 @@ public record ExportDirectory(Store store, String uri) {
   }
 
   /** Lists the directory recursively, and retains one page at a time. */
-  Stream<Store.ObjectInfo> streamObjects() {
+  public Stream<Store.ObjectInfo> streamObjects() {
     return Stream.iterate(
             store.listPage(uri, null),
             Objects::nonNull,
