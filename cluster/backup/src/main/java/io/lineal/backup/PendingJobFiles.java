@@ -65,7 +65,9 @@ final class PendingJobFiles {
           .listObjects(getSplitDirectory(job.getSubmission()))
           .forEach(object -> uris.add(object.uri()));
       List<OutputManifest> manifests =
-          job.listUncommittedStages(job.getStages()).stream()
+          job.getStages().stream()
+              .filter(
+                  stage -> stage.getPlan().commitGroup() > job.getPlanState().findCommittedGroup())
               .flatMap(stage -> Stream.ofNullable(stage.findAttempt()))
               .flatMap(attempt -> attempt.getFiles().manifests().stream())
               .toList();

@@ -63,6 +63,29 @@ class StoredFormatTest {
         loadSample(MODULE.resolve("src/test/resources/stored-formats").resolve(version)), jobCount);
   }
 
+  /** Entry 2 of the sample submits a job with a second plan, to which entry 5 switches. */
+  @ParameterizedTest
+  @CsvSource({"4, 1", "5, 4", "6, 4"})
+  void resumesAJobWithAFallbackPlan(int entryCount, int expectedFirstStageId) throws Exception {
+    Store store = loadSample(MODULE.resolve("src/test/resources/stored-formats/0.4.1-fallback"));
+    store.deleteObjects(
+        store.listObjects(ROOT_URI + "/state/log/entries").stream()
+            .map(Store.ObjectInfo::uri)
+            .skip(entryCount)
+            .toList());
+
+    try (Coordinator leader = StoredFormatSample.startLeader(store);
+        Worker _ = StoredFormatSample.startWorker(store, leader, scratchDirectory)) {
+      JobService service = leader.getJobService();
+      JobStatus status = service.waitForJob(service.listJobs(1, null).getFirst().jobId(), TIMEOUT);
+      List<List<Object>> rows = new ArrayList<>();
+      service.readResult(status.jobId(), 0, rows::add);
+
+      assertThat(rows).hasToString("[[19999, 199990000]]");
+      assertThat(status.stages().getFirst().id()).isEqualTo(expectedFirstStageId);
+    }
+  }
+
   @Test
   void resumesFromTheObjectsOfThisBuild() throws Exception {
     Path directory = MODULE.resolve("target/stored-formats");

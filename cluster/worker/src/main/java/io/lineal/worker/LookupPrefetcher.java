@@ -30,6 +30,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,7 @@ final class LookupPrefetcher implements AutoCloseable {
 
   private static final long MIN_SCAN_PAUSE_NANOS = 1_000_000_000;
 
-  private final JobPlan plan;
+  private JobPlan plan;
   private final LookupPrefetchMode mode;
   private final InputCache cache;
   private final Function<TableScan, SplitCursor> splitOpener;
@@ -115,6 +116,14 @@ final class LookupPrefetcher implements AutoCloseable {
     this.segmentBytes = segmentBytes;
     this.largeBatchBytes = largeBatchBytes;
     this.executor = executor;
+  }
+
+  /** Forgets the lookups that a revision has replaced. */
+  synchronized void updatePlan(JobPlan newPlan) {
+    plan = newPlan;
+    Set<Integer> stageIds = plan.stages().stream().map(StagePlan::id).collect(Collectors.toSet());
+    batches.removeIf(batch -> !stageIds.contains(batch.lookup().stage().id()));
+    files.removeIf(queue -> !stageIds.contains(queue.lookup.stage().id()));
   }
 
   /** Called once {@code tasks} of {@code stage} have given row ids to the rows of {@code first}. */

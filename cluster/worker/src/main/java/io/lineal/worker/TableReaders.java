@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
@@ -50,13 +51,13 @@ final class TableReaders implements AutoCloseable {
   private final RangeReader firstReader;
   private final RangeReader lookupReader;
   private final LookupPrefetcher prefetcher;
-  private final Set<String> cachedLocations = new HashSet<>();
+  private final Set<String> cachedLocations = ConcurrentHashMap.newKeySet();
 
   /** By cached location, the stages that look it up and have not finished on this worker. */
   private final Map<String, Set<Integer>> lookupStageIds = new HashMap<>();
 
   /** The cached locations in which a lookup reads a column of the first scan again. */
-  private final Set<String> rereadLocations = new HashSet<>();
+  private final Set<String> rereadLocations = ConcurrentHashMap.newKeySet();
 
   private final CountDownLatch closeSignal = new CountDownLatch(1);
 
@@ -78,8 +79,15 @@ final class TableReaders implements AutoCloseable {
             task -> Thread.ofPlatform().name("lookup-prefetch").daemon().start(task));
     firstReader = cache::readAndKeepRange;
     lookupReader = cache::readRange;
+    updatePlan(plan);
+  }
+
+  void updatePlan(JobPlan plan) {
+    prefetcher.updatePlan(plan);
+    boolean hadCache = !cachedLocations.isEmpty();
+    lookupStageIds.clear();
     plan.stages().forEach(stage -> addCachedLocations(stage.id(), stage.root()));
-    if (!cachedLocations.isEmpty()) {
+    if (!hadCache && !cachedLocations.isEmpty()) {
       Thread.ofPlatform().name("input-cache").daemon().start(this::evictUntilClosed);
     }
   }

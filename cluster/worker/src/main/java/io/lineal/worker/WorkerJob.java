@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * stop.
  */
 final class WorkerJob {
-  private final JobPlan plan;
+
   private final WorkerResources resources;
   private final JobExchange exchange;
   private final Runnable mountCheck;
@@ -40,6 +40,7 @@ final class WorkerJob {
   private final Map<String, Path> codeFiles = new HashMap<>();
   private volatile @Nullable FunctionRegistry functions;
   private volatile @Nullable Path jarDirectory;
+  private volatile JobPlan plan;
   private volatile boolean ended;
 
   WorkerJob(CoordinatorMessage.StartJob message, WorkerResources resources, JobExchange exchange) {
@@ -56,6 +57,12 @@ final class WorkerJob {
 
   JobPlan getPlan() {
     return plan;
+  }
+
+  /** Takes the stages of a revision. The cancelled batches of earlier stages still find theirs. */
+  void updatePlan(JobPlan newPlan) {
+    plan = plan.withStages(newPlan.stages(), newPlan.sizeChecks());
+    tableReaders.updatePlan(plan);
   }
 
   boolean hasEnded() {
@@ -78,7 +85,7 @@ final class WorkerJob {
   /** Returns the columns of a stage that any consumer may read, in rising order. */
   List<Integer> listConsumedColumns(StageAttempt producer) {
     Set<Integer> columns = new TreeSet<>();
-    for (StagePlan stage : plan.listAllStages()) {
+    for (StagePlan stage : plan.stages()) {
       collectColumns(stage.root(), producer.stageId(), columns);
       if (stage.inputs().stream()
           .anyMatch(input -> input.broadcast() && input.stageId() == producer.stageId())) {

@@ -179,15 +179,19 @@ final class WorkerState {
       // The CPU time of an idle worker belongs to no job.
       resources.cpuClock().discardIdleTime();
     }
-    jobs.computeIfAbsent(
+    WorkerJob known = jobs.get(start.jobId());
+    if (known != null) {
+      known.updatePlan(start.plan());
+      return;
+    }
+    jobs.put(
         start.jobId(),
-        _ ->
-            new WorkerJob(
-                start,
-                resources,
-                resources
-                    .exchange()
-                    .openJob(start, Objects.requireNonNull(ownAddress), this::sendMessage)));
+        new WorkerJob(
+            start,
+            resources,
+            resources
+                .exchange()
+                .openJob(start, Objects.requireNonNull(ownAddress), this::sendMessage)));
   }
 
   private void addBatch(RunBatch run) {

@@ -18,7 +18,8 @@ public sealed interface CoordinatorMessage {
       implements CoordinatorMessage {}
 
   /**
-   * Precedes the job's other messages on a connection. A worker that knows the job keeps its state.
+   * Precedes the job's other messages on a connection. A worker that knows the job keeps its state,
+   * and takes the plan, which a revision may have changed.
    *
    * @param rootUri the store directory for checkpoints and results, which the coordinator has
    *     probed

@@ -1,22 +1,29 @@
 package io.lineal.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.table.ViewAccess;
 import io.lineal.core.table.Volume;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a worker needs to run any task of a job.
  *
+ * @param stages those in use, in the order of ids, which have gaps after a revision
  * @param submitTimeMicros the value of CURRENT_TIMESTAMP
  * @param jarUris the archives of user functions, in the store
  * @param volumes the local directories of the job's tables, which are pinned after planning
  * @param views for the check for write skew
  * @param literalNameOffsets of the quoted names in {@code sql} that are made from literals
+ * @param sizeChecks empty if no measurement can revise the plan
  */
 public record JobPlan(
     String sql,
@@ -26,10 +33,16 @@ public record JobPlan(
     List<String> jarUris,
     @Nullable CatalogUpdate catalogUpdate,
     List<Volume> volumes,
-    @Nullable FallbackPlan fallback,
+    @JsonAlias("fallback") @Nullable InactiveStages inactive,
     ViewAccess views,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> literalNameOffsets) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> literalNameOffsets,
+    List<SizeCheck> sizeChecks) {
+  /** Stages that a revision has replaced, or the second plan that release 0.4.1 has logged. */
+  @JsonIgnoreProperties("broadcasts") // Stored by release 0.4.1.
+  public record InactiveStages(List<StagePlan> stages) {}
+
   public JobPlan {
+    sizeChecks = Objects.requireNonNullElse(sizeChecks, List.of());
     literalNameOffsets = Objects.requireNonNullElse(literalNameOffsets, List.of());
     volumes = Objects.requireNonNullElse(volumes, List.of());
     views = Objects.requireNonNullElse(views, ViewAccess.NONE);
@@ -52,6 +65,7 @@ public record JobPlan(
         List.of(),
         null,
         ViewAccess.NONE,
+        List.of(),
         List.of());
   }
 
@@ -64,9 +78,10 @@ public record JobPlan(
         jarUris,
         catalogUpdate,
         newVolumes,
-        fallback,
+        inactive,
         views,
-        literalNameOffsets);
+        literalNameOffsets,
+        sizeChecks);
   }
 
   public JobPlan withJarUris(List<String> newJarUris) {
@@ -78,35 +93,57 @@ public record JobPlan(
         newJarUris,
         catalogUpdate,
         volumes,
-        fallback,
+        inactive,
         views,
-        literalNameOffsets);
+        literalNameOffsets,
+        sizeChecks);
   }
 
-  public JobPlan withFallback(@Nullable FallbackPlan newFallback) {
+  /** Returns a plan that uses {@code newStages}. The stages with other ids become inactive. */
+  public JobPlan withStages(List<StagePlan> newStages, List<SizeCheck> newChecks) {
+    Set<Integer> ids = newStages.stream().map(StagePlan::id).collect(Collectors.toSet());
+    List<StagePlan> others =
+        listAllStages().stream().filter(stage -> !ids.contains(stage.id())).toList();
+    return copyPlan(newStages, others.isEmpty() ? null : new InactiveStages(others), newChecks);
+  }
+
+  public JobPlan removeInactiveStages() {
+    return copyPlan(stages, null, sizeChecks);
+  }
+
+  private JobPlan copyPlan(
+      List<StagePlan> newStages, @Nullable InactiveStages newInactive, List<SizeCheck> newChecks) {
     return new JobPlan(
         sql,
-        stages,
+        newStages,
         settings,
         submitTimeMicros,
         jarUris,
         catalogUpdate,
         volumes,
-        newFallback,
+        newInactive,
         views,
-        literalNameOffsets);
+        literalNameOffsets,
+        newChecks);
   }
 
-  /** Returns {@link #stages} and those of the fallback, in the order of ids. */
+  /** Returns the active and the inactive stages, in the order of ids. */
   public List<StagePlan> listAllStages() {
-    return fallback == null
+    return inactive == null
         ? stages
-        : Stream.concat(stages.stream(), fallback.stages().stream()).toList();
+        : Stream.concat(stages.stream(), inactive.stages().stream())
+            .sorted(Comparator.comparingInt(StagePlan::id))
+            .toList();
   }
 
   public StagePlan getStage(int stageId) {
-    return fallback == null || stageId <= stages.size()
-        ? stages.get(stageId - 1)
-        : fallback.stages().get(stageId - stages.size() - 1);
+    if (stageId <= stages.size() && stages.get(stageId - 1).id() == stageId) {
+      return stages.get(stageId - 1);
+    }
+    return Stream.concat(
+            stages.stream(), inactive == null ? Stream.empty() : inactive.stages().stream())
+        .filter(stage -> stage.id() == stageId)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("The plan has no stage " + stageId));
   }
 }

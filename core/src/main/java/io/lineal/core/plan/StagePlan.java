@@ -76,4 +76,23 @@ public record StagePlan(
     return attemptTaskCount == taskCount
         && output.equals(new StageOutput.Shuffle(new Partitioning.ByTask(taskCount)));
   }
+
+  public StagePlan withOutput(StageOutput newOutput) {
+    return new StagePlan(
+        id,
+        description,
+        root,
+        taskCount,
+        spareTaskCount,
+        inputs,
+        newOutput,
+        commitGroup,
+        determinism,
+        effectiveDeterminism,
+        origins,
+        inheritedOrigins,
+        estimatedBytes,
+        estimatedSourceRowCount,
+        site);
+  }
 }

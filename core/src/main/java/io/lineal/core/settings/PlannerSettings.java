@@ -16,6 +16,12 @@ public final class PlannerSettings {
     NEVER
   }
 
+  public enum MeasurementMode {
+    AUTO,
+    ALWAYS,
+    NEVER
+  }
+
   public enum LateMaterialization {
     AUTO,
     ALWAYS,
@@ -62,8 +68,16 @@ public final class PlannerSettings {
           SettingParsers.createEnumParser(SpeculationMode.class),
           "Whether DISTINCT first omits wide text columns, which the last stage then compares; if they differ, the job repeats its stages with all columns: always, never, or auto, if the other columns seem to identify a row and no write to the job's tables found a difference in the last 90 days.");
 
+  public static final SettingKey<MeasurementMode> REVISIONS =
+      new SettingKey<>(
+          "plan.revisions",
+          "auto",
+          SettingParsers.createEnumParser(MeasurementMode.class),
+          "Whether the sizes of finished stages revise the rest of the plan: always (after any shuffle), never, or auto, if a join input is far larger or smaller than estimated.");
+
   static final List<SettingKey<?>> KEYS =
       List.of(
+          REVISIONS,
           SCAN_TASKS,
           BROADCAST_THRESHOLD,
           SHARED_FILTER,

@@ -3,6 +3,7 @@ package io.lineal.planner;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.RevisionRequest;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.settings.SqlSettings;
@@ -30,7 +31,8 @@ import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
-import io.lineal.planner.stage.PlanLimits;
+import io.lineal.planner.stage.StagePlanner;
+import io.lineal.planner.statistics.Measurements;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -108,24 +110,29 @@ public final class Planner {
     ExpressionFactory factory = createFactory(functions, settings, context);
     ScriptAnalyzer analyzer =
         new ScriptAnalyzer(source, session.withSettings(settings), catalog, registry, factory);
-    FallbackPlanner.Selection selection =
-        limitDepth(
-            () -> {
-              statements.forEach(analyzer::analyzeStatement);
-              List<QueryOutput> outputs = analyzer.createOutputs();
-              LayoutCheck.checkOutputs(outputs);
-              TextOrderCheck.checkOutputs(outputs);
-              prefetchStatistics(outputs);
-              List<QueryOutput> optimized =
-                  new Optimizer(registry, factory.withScript(outputs), settings)
-                      .optimizeOutputs(
-                          SeededDraws.bindCalls(
-                              outputs, analyzer.getGeneratedSeeds(), registry, factory));
-              Settings stageSettings = avoidRefutedSpeculation(settings, catalog, context);
-              return new FallbackPlanner(
-                      optimized, source, registry, factory, stageSettings, context)
-                  .selectPlan();
-            });
+    Supplier<StagePlanner.PlannedStages> planning =
+        () -> {
+          statements.forEach(analyzer::analyzeStatement);
+          List<QueryOutput> outputs = analyzer.createOutputs();
+          LayoutCheck.checkOutputs(outputs);
+          TextOrderCheck.checkOutputs(outputs);
+          prefetchStatistics(outputs);
+          List<QueryOutput> optimized =
+              new Optimizer(registry, factory.withScript(outputs), settings)
+                  .optimizeOutputs(
+                      SeededDraws.bindCalls(
+                          outputs, analyzer.getGeneratedSeeds(), registry, factory));
+          Settings stageSettings = avoidRefutedSpeculation(settings, catalog, context);
+          return new RevisablePlanner(source, registry, factory, stageSettings, context)
+              .planStages(optimized);
+        };
+    RevisionRequest revision = context.revision();
+    Measurements measurements =
+        new Measurements(
+            settings.getValue(SqlSettings.TIME_ZONE),
+            revision == null ? List.of() : revision.measuredSizes());
+    StagePlanner.PlannedStages selection =
+        limitDepth(() -> context.digestKey().runPlanning(() -> measurements.runPlanning(planning)));
     Metastore metastore = catalog.findMetastore();
     JobPlan plan =
         new JobPlan(
@@ -138,10 +145,11 @@ public final class Planner {
                 ? null
                 : metastore.createUpdate(),
             List.of(),
-            selection.fallback(),
+            null,
             metastore == null ? ViewAccess.NONE : metastore.getViews().describeAccess(),
-            analyzer.findLiteralNameOffsets(source.getScript()));
-    return new PlannedStatements(PlanLimits.dropOversizedFallback(plan), analyzer.getSession());
+            analyzer.findLiteralNameOffsets(source.getScript()),
+            selection.sizeChecks());
+    return new PlannedStatements(plan, analyzer.getSession());
   }
 
   /** Returns the columns of the statements' result, without optimizing or running them. */

@@ -72,8 +72,8 @@ class AttributionPlanTest {
 
   @ParameterizedTest
   @ValueSource(longs = {26_000_000, 1_500_000_000, 150_000_000_000L})
-  void needsNoFallback(long clickCount) throws IOException {
-    assertThat(planAttribution(clickCount).fallback()).isNull();
+  void needsNoSizeCheck(long clickCount) throws IOException {
+    assertThat(planAttribution(clickCount).sizeChecks()).isEmpty();
   }
 
   @Test

@@ -207,7 +207,8 @@ public final class RandomSchedule {
             || step instanceof LogRecord.CommitStarted
             || step instanceof LogRecord.CommitFinished
             || step instanceof LogRecord.RolledBack
-            || step instanceof LogRecord.FallbackStarted
+            || step instanceof Command.RevisePlan
+            || step instanceof LogRecord.PlanRevised
             || step instanceof LogRecord.JobEnded;
     if (critical && random.nextInt(commitFaults == null ? 4 : 2) == 0) {
       simulation.getLoop().scheduleAction(random.nextLong(60), this::injectFault);

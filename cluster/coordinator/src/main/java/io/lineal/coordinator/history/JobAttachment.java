@@ -56,13 +56,10 @@ public record JobAttachment(
   }
 
   public static JobAttachment describePlan(String requestDigest, JobPlan plan, String stateUri) {
-    List<StagePlan> stages = plan.listAllStages();
-    int maxLength = MAX_TOTAL_PLAN_LENGTH / Math.max(stages.size(), 1);
+
     return new JobAttachment(
         requestDigest,
-        stages.stream()
-            .map(stage -> Texts.abbreviateText(Explainer.formatStage(stage), maxLength))
-            .toList(),
+        formatStages(plan.stages()),
         stateUri,
         plan.volumes(),
         null,
@@ -74,6 +71,25 @@ public record JobAttachment(
                         : Stream.empty())
             .toList(),
         findViewChanges(plan.catalogUpdate()));
+  }
+
+  private static List<String> formatStages(List<StagePlan> stages) {
+    int maxLength = MAX_TOTAL_PLAN_LENGTH / Math.max(stages.size(), 1);
+    return stages.stream()
+        .map(stage -> Texts.abbreviateText(Explainer.formatStage(stage), maxLength))
+        .toList();
+  }
+
+  /** Adds the texts of a revision's stages. */
+  public JobAttachment addStages(List<StagePlan> stages) {
+    List<String> texts = Stream.concat(stagePlans.stream(), formatStages(stages).stream()).toList();
+    return new JobAttachment(
+        requestDigest, texts, stateUri, volumes, submitId, literalNames, viewChanges);
+  }
+
+  public JobAttachment withStateUri(String uri) {
+    return new JobAttachment(
+        requestDigest, stagePlans, uri, volumes, submitId, literalNames, viewChanges);
   }
 
   private static @Nullable ViewChanges findViewChanges(@Nullable CatalogUpdate update) {

@@ -35,6 +35,7 @@ import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.ReservedRecord;
 import io.lineal.table.catalog.TableCredentials;
 import io.lineal.table.iceberg.ManifestPrefetcher;
+import io.lineal.table.planning.SharedInputs;
 import io.lineal.transaction.ConcurrentJobs;
 import io.lineal.transaction.JobIdentity;
 import java.time.Duration;
@@ -66,6 +67,7 @@ public final class Leader implements AutoCloseable {
   private final LeaderTerm term;
   private final CommitExecutor commitExecutor;
   private final CleanupExecutor cleanupExecutor;
+  private final RevisionExecutor revisionExecutor;
   private final JobHistory history;
   private final PlanningGuard planningGuard;
   private final EventLoop events;
@@ -124,6 +126,9 @@ public final class Leader implements AutoCloseable {
                     (state, _) ->
                         JobQueries.streamRunningJobIds(state).collect(Collectors.toSet())),
             this::checkLeadership);
+    this.revisionExecutor =
+        new RevisionExecutor(
+            term, context.store(), planningGuard, splitManifests, events::postEvent);
     ExecutorService prefetchExecutor = term.createExecutor("manifest-prefetch", 16);
     ManifestPrefetcher manifestPrefetcher =
         new ManifestPrefetcher(
@@ -251,7 +256,11 @@ public final class Leader implements AutoCloseable {
    * @param cpuMeter has the planning's time, and is closed once the job's own meter continues it
    * @param admissionListener runs when the job can no longer be refused, before it is logged
    */
-  public String submitJob(JobSubmission plannedJob, CpuMeter cpuMeter, Runnable admissionListener) {
+  public String submitJob(
+      JobSubmission plannedJob,
+      SharedInputs inputs,
+      CpuMeter cpuMeter,
+      Runnable admissionListener) {
     activity.recordActivity();
     JobLogger.registerJob(plannedJob);
     StoredSplits splits = StoredSplits.extractManifests(plannedJob);
@@ -264,6 +273,7 @@ public final class Leader implements AutoCloseable {
           () -> {
             admissionListener.run();
             cleanupTasks.addSubmittedJob(submission.jobId());
+            revisionExecutor.addJob(submission, inputs);
             cpuMeter.close();
             planningCpuNanos.put(submission.jobId(), cpuMeter.getNanos());
             Command.Reply reply =
@@ -398,6 +408,7 @@ public final class Leader implements AutoCloseable {
       case Command.CloseConnection close -> connections.closeConnection(close.connectionId());
       case Command.Reply reply ->
           Objects.requireNonNull(replies.remove(reply.requestId())).complete(reply);
+      case Command.RevisePlan revise -> revisionExecutor.startRevision(revise);
       case Command.CheckVolumes check -> commitExecutor.checkVolumes(check);
       case Command.RunTransaction run -> commitExecutor.runTransaction(run);
       case Command.PublishIntent publish -> commitExecutor.publishIntent(publish);
@@ -414,6 +425,7 @@ public final class Leader implements AutoCloseable {
   private void announceJobEnd(EndedJob job) {
     String jobId = job.status().jobId();
     commitExecutor.removeJob(jobId);
+    revisionExecutor.removeJob(jobId);
     Optional.ofNullable(cpuMeters.remove(jobId)).ifPresent(CpuMeter::close);
     splitManifests.handleJobEnd(jobId);
     jobs.addEndedJob(job);

@@ -88,6 +88,7 @@ record JobOutline(
           "CheckpointingEnabled",
           "RolledBack",
           "FallbackStarted",
+          "PlanRevised",
           "StallMeasured",
           "CpuMeasured");
 

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Lets the pending jobs of a moved state directory find their checkpoints, jars and results. */
 public final class MovedState {
@@ -32,6 +33,13 @@ public final class MovedState {
           relocateJob(job);
       case LogRecord.BatchAccepted accepted when oldRootUri != null ->
           relocateResults(accepted, oldRootUri);
+      case LogRecord.PlanRevised revised when oldRootUri != null && revised.attachment() != null ->
+          new LogRecord.PlanRevised(
+              revised.jobId(),
+              revised.checkedStageId(),
+              revised.measuredSizes(),
+              revised.revision(),
+              relocateAttachment(Objects.requireNonNull(revised.attachment())));
       default -> record;
     };
   }
@@ -75,7 +83,7 @@ public final class MovedState {
     oldRootUrisByJobId.put(jobId, job.rootUri());
     List<String> jarUris =
         job.plan().jarUris().stream().map(uri -> relocateUri(uri, job.rootUri())).toList();
-    JobAttachment attachment = JobAttachment.decodeText(job.attachment());
+
     return new LogRecord.JobSubmitted(
         jobId,
         new JobSubmission(
@@ -84,16 +92,13 @@ public final class MovedState {
             job.plan().withJarUris(jarUris),
             stateUri,
             job.submitTimeMillis(),
-            new JobAttachment(
-                    attachment.requestDigest(),
-                    attachment.stagePlans(),
-                    stateUri,
-                    attachment.volumes(),
-                    attachment.submitId(),
-                    attachment.literalNames(),
-                    attachment.viewChanges())
-                .encodeText(),
-            job.metadata()));
+            relocateAttachment(job.attachment()),
+            job.metadata(),
+            job.request()));
+  }
+
+  private String relocateAttachment(String text) {
+    return JobAttachment.decodeText(text).withStateUri(stateUri).encodeText();
   }
 
   /** Returns whether the job's root was a local state directory, and has no log now. */

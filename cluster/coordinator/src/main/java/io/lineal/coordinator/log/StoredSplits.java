@@ -4,6 +4,7 @@ import io.lineal.core.Serialization;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.SplitSource;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanCopier;
 import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.format.splits.ManifestFormat;
@@ -47,7 +48,7 @@ public record StoredSplits(JobSubmission job, List<ManifestFormat.EncodedManifes
       return new StoredSplits(job, List.of());
     }
     JobPlan plan =
-        PlanScans.replaceScans(
+        PlanCopier.replaceScans(
             job.plan(),
             scan -> {
               ManifestFormat.EncodedManifest encoded = manifests.get(scan.splits());

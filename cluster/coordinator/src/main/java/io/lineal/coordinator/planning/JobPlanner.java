@@ -10,6 +10,7 @@ import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.RevisionRequest;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
@@ -33,6 +34,7 @@ import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.ChangeContext;
 import io.lineal.table.location.LocationChecks;
+import io.lineal.table.planning.InputVersions;
 import io.lineal.table.planning.LoadedVersions;
 import io.lineal.table.planning.OutputVolumes;
 import io.lineal.table.planning.PinnedVersions;
@@ -53,6 +55,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,8 @@ public final class JobPlanner {
 
   /** The namespaces that the earlier plannings of one submit have created. */
   private final List<CatalogChange.CreateNamespace> earlyCreations = new CopyOnWriteArrayList<>();
+
+  private volatile @Nullable Supplier<LoggedRequest> lastRequest;
 
   public JobPlanner(Store store, @Nullable String defaultWarehouse, boolean hasRemoteWorkers) {
     this.submitContext = null;
@@ -207,6 +212,20 @@ public final class JobPlanner {
       Consumer<PinnedVersions> versionListener) {
     PlanningContext context = createContext(request, jarUris, slotCount, submitTime);
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
+    Consumer<PinnedVersions> requestRecorder =
+        pinned -> {
+          long timeMillis = System.currentTimeMillis();
+          if (isSubmitted) {
+            lastRequest =
+                () ->
+                    describeRequest(
+                        request,
+                        session,
+                        context,
+                        InputVersions.describeVersions(pinned, timeMillis));
+          }
+          versionListener.accept(pinned);
+        };
     return run.runPlanning(
         () ->
             planOnThisThread(
@@ -216,7 +235,53 @@ public final class JobPlanner {
                 run,
                 isSubmitted,
                 preset,
-                versionListener));
+                requestRecorder));
+  }
+
+  private LoggedRequest describeRequest(
+      JobRequest request, SessionState session, PlanningContext context, InputVersions versions) {
+    return new LoggedRequest(
+        request.tables(),
+        getWarehouse(request),
+        request.settings(),
+        request.parameters(),
+        session,
+        context.slotCount(),
+        hasRemoteWorkers,
+        context.digestKey(),
+        versions);
+  }
+
+  /** Returns what {@link #planAgain} needs to repeat the last call of {@link #planJob}. */
+  public LoggedRequest describeLastRequest() {
+    return Objects.requireNonNull(lastRequest).get();
+  }
+
+  /**
+   * Plans a running job on the inputs that it has pinned, and changes nothing.
+   *
+   * @param revision null to repeat the first plan
+   */
+  public JobPlan planAgain(
+      LoggedRequest logged, JobPlan firstPlan, @Nullable RevisionRequest revision) {
+    JobRequest request = logged.restoreRequest(firstPlan);
+    PlanningContext context = logged.restoreContext(firstPlan, revision);
+    PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
+    return run.runPlanning(
+        () -> {
+          SessionState session = applySettings(request, logged.session());
+          WarehouseCatalog catalog = openCatalog(request, session);
+          catalog.presetVersions(getSharedInputs().getVersions());
+          catalog.restoreVersions(logged.versions());
+          catalog.prefetchTables(request.sql());
+          return checkLoadable(
+              useFunctions(
+                  request,
+                  context.jarUris(),
+                  functions ->
+                      Planner.planJob(
+                          request.sql(), session, run.exemptCatalog(catalog), functions, context)));
+        });
   }
 
   private JobPlan planOnThisThread(

@@ -27,6 +27,9 @@ final class AnalyzedPlan {
         status.wallSeconds(),
         status.cpuSeconds(),
         status.rollbackCount());
+    status.timeline().stream()
+        .filter(event -> event.kind().startsWith("PLAN_"))
+        .forEach(event -> plan.addLine("At %.3f s: %s", event.seconds(), event.message()));
     List<String> stagePlans = JobAttachment.decodeText(job.attachment()).stagePlans();
     for (StageStatus stage : status.stages()) {
       plan.addLine("\n%s", stagePlans.get(stage.id() - 1).stripTrailing());

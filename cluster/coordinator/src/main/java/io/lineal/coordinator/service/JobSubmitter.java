@@ -11,6 +11,7 @@ import io.lineal.coordinator.history.JobRecord;
 import io.lineal.coordinator.leader.Leader;
 import io.lineal.coordinator.leader.Leadership;
 import io.lineal.coordinator.planning.JobPlanner;
+import io.lineal.coordinator.planning.LoggedRequest;
 import io.lineal.coordinator.planning.UserJars;
 import io.lineal.coordinator.term.CpuMeter;
 import io.lineal.coordinator.term.LeaderContext;
@@ -220,6 +221,8 @@ final class JobSubmitter {
             submitId,
             pinnedPlan,
             planner.getCallerName(),
+            plan.sizeChecks().isEmpty() ? null : submitPlanner.describeLastRequest(),
+            inputs,
             submitTime,
             cpuMeter,
             leaderSupplier);
@@ -232,6 +235,8 @@ final class JobSubmitter {
       @Nullable Long submitId,
       JobPlan plan,
       @Nullable String callerName,
+      @Nullable LoggedRequest loggedRequest,
+      SharedInputs inputs,
       Instant submitTime,
       CpuMeter cpuMeter,
       Supplier<Leader> leaderSupplier) {
@@ -246,12 +251,14 @@ final class JobSubmitter {
             jobRootUri,
             submitTime.toEpochMilli(),
             attachment.withSubmitId(submitId).encodeText(),
-            metadataFactory.createMetadata(request, plan, callerName));
+            metadataFactory.createMetadata(request, plan, callerName),
+            loggedRequest == null ? null : loggedRequest.encodeText());
     Leader leader = leaderSupplier.get();
     probeWriter.run();
     String jobId =
         leader.submitJob(
             submission,
+            inputs,
             cpuMeter,
             () -> {
               Cancellation.checkCancelled();

@@ -1,6 +1,7 @@
 package io.lineal.scheduler.api;
 
 import io.lineal.core.message.CoordinatorMessage;
+import io.lineal.core.plan.RevisionRequest;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;
@@ -70,6 +71,13 @@ public sealed interface Command {
       return transactionUris.get(index);
     }
   }
+
+  /**
+   * Plans a job again, and changes nothing. Answered by {@link Event.RevisionPlanned} or {@link
+   * Event.RevisionFailed}.
+   */
+  record RevisePlan(JobSubmission job, long requestId, RevisionRequest request)
+      implements Command {}
 
   /** Resolves the intent that a release up to 0.3.0 has logged. Answered like a transaction. */
   record PublishIntent(JobSubmission job, long requestId, TableTarget target, CommitIntent intent)

@@ -3,6 +3,7 @@ package io.lineal.scheduler.api;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.file.DataFile;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.PlanRevision;
 import io.lineal.core.table.TableCommit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,14 @@ public sealed interface Event {
       @Nullable ErrorCode code,
       String message,
       List<DataFile> resultFiles)
+      implements Event {}
+
+  /** Answers {@link Command.RevisePlan}. {@code attachment} describes the new stages too. */
+  record RevisionPlanned(String jobId, long requestId, PlanRevision revision, String attachment)
+      implements Event {}
+
+  /** Answers {@link Command.RevisePlan}. The scheduler retries a transient {@code code}. */
+  record RevisionFailed(String jobId, long requestId, ErrorCode code, String message)
       implements Event {}
 
   /** Answers {@link Command.CheckVolumes}. */

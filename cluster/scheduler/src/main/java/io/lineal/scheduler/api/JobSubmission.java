@@ -1,5 +1,6 @@
 package io.lineal.scheduler.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.client.JobMetadata;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.StageOutput;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param submissionKey a second submission with this key attaches to the first job
  * @param rootUri the store directory for checkpoints, results and split manifests
  * @param attachment text that the scheduler keeps with the job and does not read
+ * @param request what a revision needs to plan the job again. It ends with the job, unlike the
+ *     attachment
  */
 public record JobSubmission(
     String jobId,
@@ -29,7 +32,8 @@ public record JobSubmission(
     String rootUri,
     long submitTimeMillis,
     String attachment,
-    JobMetadata metadata) {
+    JobMetadata metadata,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String request) {
 
   public JobSubmission {
     metadata = Objects.requireNonNullElse(metadata, JobMetadata.NONE);
@@ -45,14 +49,30 @@ public record JobSubmission(
     this(jobId, submissionKey, plan, rootUri, submitTimeMillis, attachment, JobMetadata.NONE);
   }
 
+  public JobSubmission(
+      String jobId,
+      @Nullable String submissionKey,
+      JobPlan plan,
+      String rootUri,
+      long submitTimeMillis,
+      String attachment,
+      JobMetadata metadata) {
+    this(jobId, submissionKey, plan, rootUri, submitTimeMillis, attachment, metadata, null);
+  }
+
+  public JobSubmission withAttachment(String newAttachment) {
+    return new JobSubmission(
+        jobId, submissionKey, plan, rootUri, submitTimeMillis, newAttachment, metadata, request);
+  }
+
   public JobSubmission withMetadata(JobMetadata newMetadata) {
     return new JobSubmission(
-        jobId, submissionKey, plan, rootUri, submitTimeMillis, attachment, newMetadata);
+        jobId, submissionKey, plan, rootUri, submitTimeMillis, attachment, newMetadata, request);
   }
 
   public JobSubmission withPlan(JobPlan newPlan) {
     return new JobSubmission(
-        jobId, submissionKey, newPlan, rootUri, submitTimeMillis, attachment, metadata);
+        jobId, submissionKey, newPlan, rootUri, submitTimeMillis, attachment, metadata, request);
   }
 
   /** Returns the directory of each commit group's transaction, by commit group. */

@@ -6,6 +6,8 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.MeasuredSize;
+import io.lineal.core.plan.PlanRevision;
 import io.lineal.core.table.CommitIntent;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.task.ExecutionId;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface LogRecord {
   /** The version of this format, for the writer to store with the records. */
-  int FORMAT_VERSION = 5;
+  int FORMAT_VERSION = 6;
 
   /** The jobs of an earlier version are planned again, because their plans no longer run. */
   int OLDEST_RESUMABLE_VERSION = 4;
@@ -75,7 +77,25 @@ public sealed interface LogRecord {
       boolean refutesSpeculation)
       implements LogRecord {}
 
-  /** Replaces the stages that follow the last commit by those of the plan's fallback. */
+  /**
+   * Ends the check of a stage whose size was far from its estimate.
+   *
+   * @param measuredSizes those that no earlier record has
+   * @param revision null if the plan stays
+   * @param attachment replaces that of the submission, unless it is null
+   */
+  record PlanRevised(
+      String jobId,
+      int checkedStageId,
+      List<MeasuredSize> measuredSizes,
+      @Nullable PlanRevision revision,
+      @Nullable String attachment)
+      implements LogRecord {}
+
+  /**
+   * Replaces the stages that follow the last commit by the plan's inactive ones. Only release 0.4.1
+   * writes this record.
+   */
   record FallbackStarted(String jobId) implements LogRecord {}
 
   /** Freezes the outputs of the current commit group, whose transaction may then start. */

@@ -81,6 +81,7 @@ final class Ownership {
 
   private final Map<StageRuntime, Prefetch> prefetches = new LinkedHashMap<>();
   private long nextReviewMillis = Long.MIN_VALUE;
+  private int revisionCount;
 
   Ownership(WorkerPool workers, ReplicaMap replicas, JobRuntime job, long minSplitBytes) {
     this.minSplitBytes = minSplitBytes;
@@ -93,8 +94,12 @@ final class Ownership {
 
   /** Follows the attempts that have started, advanced or been rolled back since the last call. */
   void updateOwners(long nowMillis) {
-    boolean changed = false;
-    // A fallback removes started stages from those of the job.
+    boolean changed = revisionCount != job.state.getPlanState().getRevisionCount();
+    if (changed) {
+      revisionCount = job.state.getPlanState().getRevisionCount();
+      stopKeptPrefetches();
+    }
+    // A revision removes started stages from those of the job.
     for (int stageId = 1; stageId <= job.state.getMaxStageId(); stageId++) {
       StageRuntime run = job.findRun(stageId);
       StageRuntime previous = startedRuns.get(stageId);
@@ -122,6 +127,17 @@ final class Ownership {
       job.getRuns().forEach(this::updatePrefetch);
       prefetches.forEach(this::updateBypassedWorkers);
     }
+  }
+
+  /** After a revision, the consumers of a kept stage can have other columns and owners. */
+  private void stopKeptPrefetches() {
+    prefetches.forEach(
+        (producer, prefetch) -> {
+          if (producer.equals(job.findRun(producer.stage.getId()))) {
+            stopPrefetch(producer, prefetch);
+          }
+        });
+    prefetches.clear();
   }
 
   void recordPrefetch(StageRuntime producer, RegisteredWorker worker) {

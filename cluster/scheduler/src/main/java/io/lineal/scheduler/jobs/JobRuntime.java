@@ -5,7 +5,6 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
-import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.effects.Channel;
 import io.lineal.scheduler.effects.Outbox;
@@ -15,6 +14,7 @@ import io.lineal.scheduler.status.JobStatusFactory;
 import io.lineal.scheduler.workers.RegisteredWorker;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -92,8 +92,9 @@ public final class JobRuntime {
   final Timers timers;
   public final StoreThrottling throttling;
   private final Consumer<JobRuntime> changeListener;
-  private final CoordinatorMessage.StartJob startMessage;
-  private final @Nullable StageRuntime[] runs;
+  private CoordinatorMessage.StartJob startMessage;
+  private @Nullable StageRuntime[] runs;
+  private boolean awaitingRevision;
   private final Map<TimelineKind, Integer> timelineCounts = new EnumMap<>(TimelineKind.class);
 
   public JobRuntime(
@@ -117,15 +118,34 @@ public final class JobRuntime {
     this.progressTimeout = new ProgressTimeout(outbox, timers, this, state);
     this.cpu = new JobCpu(state, outbox, pool, coordinatorCpuNanos);
     this.failureSites = new FailureSites(state);
-    this.counters = new StageCounters(state.getMaxStageId());
-    JobSubmission submission = state.getSubmission();
-    this.startMessage =
-        new CoordinatorMessage.StartJob(
-            getId(),
-            submission.plan(),
-            submission.rootUri(),
-            JobLayout.listCheckpointDirectories(submission.rootUri(), getId()));
+    this.counters = new StageCounters();
+    this.startMessage = createStartMessage(state);
     this.runs = new StageRuntime[state.getMaxStageId() + 1];
+  }
+
+  private static CoordinatorMessage.StartJob createStartMessage(DurableJob state) {
+    String rootUri = state.getSubmission().rootUri();
+    return new CoordinatorMessage.StartJob(
+        state.getId(),
+        state.getPlanState().getPlan().removeInactiveStages(),
+        rootUri,
+        JobLayout.listCheckpointDirectories(rootUri, state.getId()));
+  }
+
+  /** Follows the record of a revision, and sends its plan to the workers that know the job. */
+  public void adoptRevision() {
+    runs = Arrays.copyOf(runs, state.getMaxStageId() + 1);
+    startMessage = createStartMessage(state);
+    channel.multicastMessage(workers, startMessage);
+  }
+
+  /** Returns whether the coordinator is planning the job again, so that no attempt starts. */
+  public boolean isAwaitingRevision() {
+    return awaitingRevision;
+  }
+
+  public void setAwaitingRevision(boolean awaiting) {
+    awaitingRevision = awaiting;
   }
 
   public String getId() {
@@ -134,7 +154,8 @@ public final class JobRuntime {
 
   /** Returns the stage's current attempt, or null if it has not started. */
   public @Nullable StageRuntime findRun(int stageId) {
-    return runs[stageId];
+    // After the restore of a log, workers can name the stages of a revision that it lacks.
+    return stageId < runs.length ? runs[stageId] : null;
   }
 
   public void setRun(int stageId, @Nullable StageRuntime run) {

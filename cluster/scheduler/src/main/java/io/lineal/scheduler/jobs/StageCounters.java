@@ -3,24 +3,18 @@ package io.lineal.scheduler.jobs;
 import io.lineal.core.message.BatchMetrics;
 import io.lineal.scheduler.status.StageActivity;
 import io.lineal.scheduler.workers.Execution;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader counts for the status of each stage of a job, across its attempts. */
 public final class StageCounters {
-  private final BatchMetrics[] discardedMetrics;
-  private final int[] speculativeBatchCounts;
-  private final int[] restoreCounts;
-
-  StageCounters(int stageCount) {
-    discardedMetrics = new BatchMetrics[stageCount + 1];
-    speculativeBatchCounts = new int[stageCount + 1];
-    restoreCounts = new int[stageCount + 1];
-    Arrays.fill(discardedMetrics, BatchMetrics.ZERO);
-  }
+  private final Map<Integer, BatchMetrics> discardedMetrics = new HashMap<>();
+  private final Map<Integer, Integer> speculativeBatchCounts = new HashMap<>();
+  private final Map<Integer, Integer> restoreCounts = new HashMap<>();
 
   void addDiscardedMetrics(int stageId, BatchMetrics metrics) {
-    discardedMetrics[stageId] = discardedMetrics[stageId].add(metrics);
+    discardedMetrics.merge(stageId, metrics, BatchMetrics::add);
   }
 
   /** Keeps the CPU time of the executions that the job's end stops, whose reports come too late. */
@@ -29,22 +23,21 @@ public final class StageCounters {
   }
 
   public void countSpeculativeBatch(int stageId) {
-    speculativeBatchCounts[stageId]++;
+    speculativeBatchCounts.merge(stageId, 1, Integer::sum);
   }
 
   public void countRestore(int stageId) {
-    restoreCounts[stageId]++;
+    restoreCounts.merge(stageId, 1, Integer::sum);
   }
 
   StageActivity createActivity(int stageId, @Nullable StageRuntime run) {
+    BatchMetrics discarded = discardedMetrics.getOrDefault(stageId, BatchMetrics.ZERO);
     return new StageActivity(
         run == null ? 0 : run.claims.getClaimedTaskCount(),
         run == null ? 0 : run.getMissingTaskCount(),
-        speculativeBatchCounts[stageId],
-        restoreCounts[stageId],
-        run == null
-            ? discardedMetrics[stageId]
-            : discardedMetrics[stageId].add(sumRunningTime(run)));
+        speculativeBatchCounts.getOrDefault(stageId, 0),
+        restoreCounts.getOrDefault(stageId, 0),
+        run == null ? discarded : discarded.add(sumRunningTime(run)));
   }
 
   private static BatchMetrics sumRunningTime(StageRuntime run) {

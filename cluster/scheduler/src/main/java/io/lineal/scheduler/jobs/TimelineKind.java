@@ -19,7 +19,8 @@ public enum TimelineKind {
   FAILOVER,
   ROLLBACK,
   SPECULATION_REFUTED,
-  FALLBACK,
+  PLAN_REVISED,
+  PLAN_KEPT,
   COMMIT;
 
   /** Returns how many one leader records per job, so that per-batch entries hide no others. */

@@ -28,6 +28,7 @@ import io.lineal.scheduler.lineage.Commits;
 import io.lineal.scheduler.lineage.JobLifecycle;
 import io.lineal.scheduler.lineage.JobReconciler;
 import io.lineal.scheduler.lineage.JobRetention;
+import io.lineal.scheduler.lineage.Revisions;
 import io.lineal.scheduler.lineage.Rollbacks;
 import io.lineal.scheduler.policy.CopySpeeds;
 import io.lineal.scheduler.replicas.CheckpointDeletions;
@@ -69,6 +70,7 @@ public final class EventRouter {
   private final JobRetention retention;
   private final JobLifecycle lifecycle;
   private final Commits commits;
+  private final Revisions revisions;
   private final JobReconciler jobReconciler;
   private final CrashIsolation isolation;
   private final SlotWaits slotWaits;
@@ -132,8 +134,10 @@ public final class EventRouter {
             retention);
     Rollbacks rollbacks = new Rollbacks(config, timers, replicas, scopes, lifecycle);
     commits = new Commits(config, timers, ids, jobs, replicas, lifecycle);
+    revisions = new Revisions(timers, workers, jobs, replicas, rollbacks);
     jobReconciler =
-        new JobReconciler(config, timers, workers, jobs, replicas, lifecycle, rollbacks, commits);
+        new JobReconciler(
+            config, timers, workers, jobs, replicas, lifecycle, rollbacks, revisions, commits);
     UserCodeTrials trials = new UserCodeTrials(timers, workers, jobs, replicas, peerCopies);
     isolation = new CrashIsolation(timers, workers, jobs, replicas, trials);
     slotWaits = new SlotWaits(timers, workers, detector, jobs, isolation);
@@ -225,6 +229,8 @@ public final class EventRouter {
       }
       case Event.CatalogUpdateFinished finished -> commits.handleCatalogUpdate(finished);
       case Event.CatalogUpdateAdvanced advanced -> commits.handleCatalogProgress(advanced);
+      case Event.RevisionPlanned planned -> revisions.handleRevision(planned);
+      case Event.RevisionFailed failed -> revisions.handleFailure(failed);
       case Event.VolumesChecked checked -> commits.handleVolumesChecked(checked);
       case Event.PrepareFailed failed -> commits.handlePrepareFailure(failed);
       case Event.TransactionCommitted committed -> commits.handleCommit(committed);

@@ -180,7 +180,8 @@ public final class JobLifecycle {
 
   /** Fails a job that has only waited or repeated work for its timeout (F12). */
   public void checkProgress(JobRuntime job, boolean waitsForSlot) {
-    job.progressTimeout.recordReview(waitsForSlot || commitQueue.isWaitingForOtherTable(job));
+    job.progressTimeout.recordReview(
+        waitsForSlot || job.isAwaitingRevision() || commitQueue.isWaitingForOtherTable(job));
     if (job.progressTimeout.hasExpired()) {
       stopJob(
           job,

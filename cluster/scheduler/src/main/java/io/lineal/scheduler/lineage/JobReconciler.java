@@ -14,16 +14,16 @@ import io.lineal.scheduler.jobs.JobRuntime;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRuntime;
 import io.lineal.scheduler.jobs.TimelineKind;
-import io.lineal.scheduler.policy.OversizedBroadcast;
+import io.lineal.scheduler.policy.RevisionPolicy;
 import io.lineal.scheduler.policy.SkewPlanner;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.state.MalformedTotals;
 import io.lineal.scheduler.state.StageState;
 import io.lineal.scheduler.workers.WorkerPool;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Derives a job's next steps from its state, after each event that changed its structure. */
 public final class JobReconciler {
@@ -33,9 +33,7 @@ public final class JobReconciler {
 
           // A repair precedes the repairs that read it.
           .thenComparingInt(run -> run.attempt.isSealed() ? run.stage.getId() : 0)
-          .thenComparing(run -> !run.isSmall())
-          .thenComparingDouble(
-              run -> -run.job.state.getGraph().getCriticalPathBytes(run.stage.getId()));
+          .thenComparing(run -> !run.isSmall());
 
   private final SchedulerConfig config;
   private final Timers timers;
@@ -44,6 +42,7 @@ public final class JobReconciler {
   private final ReplicaMap replicas;
   private final JobLifecycle lifecycle;
   private final Rollbacks rollbacks;
+  private final Revisions revisions;
   private final Commits commits;
 
   public JobReconciler(
@@ -54,6 +53,7 @@ public final class JobReconciler {
       ReplicaMap replicas,
       JobLifecycle lifecycle,
       Rollbacks rollbacks,
+      Revisions revisions,
       Commits commits) {
     this.config = config;
     this.timers = timers;
@@ -62,6 +62,7 @@ public final class JobReconciler {
     this.replicas = replicas;
     this.lifecycle = lifecycle;
     this.rollbacks = rollbacks;
+    this.revisions = revisions;
     this.commits = commits;
   }
 
@@ -108,16 +109,14 @@ public final class JobReconciler {
       rollbacks.rollBackLostStages(job, needs.rollbackRoots);
       return;
     }
+    revisions.checkSizes(job);
     for (StageState stage : job.state.getStages()) {
       boolean active = needs.active.get(stage.getId());
-      if (active && stage.findAttempt() == null && areInputsSealed(job, stage)) {
-        OversizedBroadcast broadcast = findOversizedInput(job, stage);
-        if (broadcast != null) {
-          job.runnableStages.clear();
-          job.blockedStages.clear();
-          rollbacks.startFallback(job, broadcast);
-          return;
-        }
+      if (active
+          && stage.findAttempt() == null
+          && !job.isAwaitingRevision()
+          && areInputsSealed(job, stage)) {
+
         startAttempt(job, stage);
       }
       StageRuntime run = job.findRun(stage.getId());
@@ -125,18 +124,14 @@ public final class JobReconciler {
         updateRun(run, needs.needed.get(stage.getId()), active);
       }
     }
-    job.runnableStages.sort(URGENCY_ORDER);
+    BitSet earlyIds = new RevisionPolicy(job.state).findEarlyStages();
+    job.runnableStages.sort(
+        URGENCY_ORDER
+            .thenComparing(run -> !earlyIds.get(run.stage.getId()))
+            .thenComparingDouble(
+                run -> -job.state.getGraph().getCriticalPathBytes(run.stage.getId())));
     commits.advanceCommit(job);
     replicas.markNeedsChanged(job);
-  }
-
-  private @Nullable OversizedBroadcast findOversizedInput(JobRuntime job, StageState stage) {
-    int workerCount = Math.max(1, workers.getConnectedWorkerCount());
-    return OversizedBroadcast.findInput(
-        job.state,
-        stage,
-        workerCount,
-        workers.getSlotMemoryBytes() * workers.getSlotCount() / workerCount);
   }
 
   private static boolean areInputsSealed(JobRuntime job, StageState stage) {

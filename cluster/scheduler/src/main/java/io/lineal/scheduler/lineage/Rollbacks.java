@@ -13,7 +13,6 @@ import io.lineal.scheduler.effects.Timers;
 import io.lineal.scheduler.jobs.JobRuntime;
 import io.lineal.scheduler.jobs.StageRuntime;
 import io.lineal.scheduler.jobs.TimelineKind;
-import io.lineal.scheduler.policy.OversizedBroadcast;
 import io.lineal.scheduler.replicas.CheckpointScopes;
 import io.lineal.scheduler.replicas.ReplicaMap;
 import io.lineal.scheduler.state.Segment;
@@ -146,22 +145,18 @@ public final class Rollbacks {
         .anyMatch(stageId -> job.state.getStage(stageId).findCommit() != null);
   }
 
-  /** Discards all uncommitted stages. That happens once per job, and counts against no limit. */
-  void startFallback(JobRuntime job, OversizedBroadcast broadcast) {
+  /**
+   * Restarts the kept stages whose lost output a revision needs again. The loss alone would have
+   * caused no rollback, so it counts against no limit.
+   */
+  void restartForRevision(JobRuntime job, BitSet rootIds) {
     restartStages(
         job,
-        job.state.listUncommittedStages(job.state.getStages()).stream()
-            .map(stage -> job.findRun(stage.getId()))
-            .filter(Objects::nonNull)
-            .toList(),
-        TimelineKind.FALLBACK,
-        broadcast.stageId(),
-        "the broadcast of stage %d has %d bytes, far more than %s, so the job continues with a plan that shuffles it"
-            .formatted(
-                broadcast.stageId(),
-                (long) broadcast.byteCount(),
-                PlannerSettings.BROADCAST_THRESHOLD.name()),
-        _ -> new LogRecord.FallbackStarted(job.getId()));
+        findAffectedRuns(job, rootIds),
+        TimelineKind.ROLLBACK,
+        rootIds.nextSetBit(0),
+        "the revised plan reads output that was lost",
+        stageIds -> new LogRecord.RolledBack(job.getId(), stageIds, List.of(), null, false));
   }
 
   private static String describeOrigins(StageState stage) {
@@ -222,6 +217,11 @@ public final class Rollbacks {
             runs.stream().mapToLong(run -> run.attempt.getAcceptedTaskCount()).sum(),
             runs.stream().mapToLong(run -> run.attempt.getMetrics().cpuNanos()).sum() / 1e9));
     job.emitDecision(createRecord.apply(stageIds));
+    dropRuns(job, runs);
+  }
+
+  /** Follows the record that has ended the attempts of {@code runs}. */
+  void dropRuns(JobRuntime job, List<StageRuntime> runs) {
     for (StageRuntime run : runs) {
       lifecycle.discardRun(run);
       job.setRun(run.stage.getId(), null);

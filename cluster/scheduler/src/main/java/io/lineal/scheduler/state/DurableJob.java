@@ -3,8 +3,6 @@ package io.lineal.scheduler.state;
 import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.StageAttempt;
-import io.lineal.core.plan.FallbackPlan;
-import io.lineal.core.plan.StageInput;
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.core.settings.SettingKey;
 import io.lineal.core.table.TableCommit;
@@ -19,13 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a running job that its log records determine. Only records change it. */
 public final class DurableJob {
-  private final JobSubmission submission;
-  private final StageGraph graph;
-  private final List<StageState> allStages;
+  private final PlanState planState;
   private final long firstStageAttemptId;
   private final List<LogRecord> records = new ArrayList<>();
   private final List<TimelineEvent> timeline = new ArrayList<>();
-  private List<StageState> stages;
+  private JobSubmission submission;
   private boolean planDiscarded;
   private @Nullable String lostCommitError;
   private boolean commitStarted;
@@ -42,12 +38,7 @@ public final class DurableJob {
 
   DurableJob(LogRecord.JobSubmitted record) {
     this.submission = record.submission();
-    this.graph = new StageGraph(submission.plan());
-    this.allStages =
-        submission.plan().listAllStages().stream()
-            .map(plan -> new StageState(getId(), plan))
-            .toList();
-    this.stages = allStages.subList(0, submission.plan().stages().size());
+    this.planState = new PlanState(record.jobId(), submission.plan());
     this.firstStageAttemptId = hashJobId(getId());
     records.add(record);
   }
@@ -62,7 +53,8 @@ public final class DurableJob {
   }
 
   void applyRecord(LogRecord record) {
-    if (lostCommitError != null || (planDiscarded && needsPlan(record))) {
+    if (lostCommitError != null
+        || (planDiscarded && (needsPlan(record) || record instanceof LogRecord.PlanRevised))) {
       return;
     }
     records.add(record);
@@ -84,7 +76,7 @@ public final class DurableJob {
         planDiscarded = true;
         records.removeIf(DurableJob::needsPlan);
         stateBytes = 0;
-        stages.forEach(StageState::discardAttempt);
+        getStages().forEach(StageState::discardAttempt);
         stopRequest = new LogRecord.StopRequested(getId(), discarded.code(), discarded.message());
         if (discarded.code() == ErrorCode.OUTCOME_UNKNOWN) {
           lostCommitError = discarded.message();
@@ -99,7 +91,13 @@ public final class DurableJob {
               .setCheckpoint(changed.segment().tasks(), changed.readable());
       case LogRecord.CheckpointingEnabled enabled -> checkpointScope = enabled.scope();
       case LogRecord.RolledBack rollback -> rollBack(rollback);
-      case LogRecord.FallbackStarted _ -> startFallback();
+      case LogRecord.FallbackStarted _ -> planState.startFallback();
+      case LogRecord.PlanRevised revised -> {
+        planState.applyRevision(revised);
+        submission =
+            submission.withAttachment(
+                Objects.requireNonNullElse(revised.attachment(), submission.attachment()));
+      }
       case LogRecord.CommitStarted _ -> commitStarted = true;
       case LogRecord.CommitBlocked blocked -> commitBlock = blocked;
       case LogRecord.CommitFinished finished -> finishCommit(finished.commits());
@@ -127,45 +125,6 @@ public final class DurableJob {
         || record instanceof LogRecord.CheckpointChanged
         || record instanceof LogRecord.RolledBack
         || record instanceof LogRecord.FallbackStarted;
-  }
-
-  private void startFallback() {
-    List<StageState> replaced = listUncommittedStages(stages);
-    replaced.forEach(StageState::discardAttempt);
-    stages =
-        Stream.concat(
-                stages.stream().filter(stage -> !replaced.contains(stage)),
-                listUncommittedStages(allStages.subList(stages.size(), allStages.size())).stream())
-            .toList();
-  }
-
-  /** Returns those of {@code candidates} whose commit group follows the last commit. */
-  public List<StageState> listUncommittedStages(List<StageState> candidates) {
-    int committedGroup =
-        stages.stream()
-            .filter(stage -> stage.findCommit() != null)
-            .mapToInt(stage -> stage.getPlan().commitGroup())
-            .max()
-            .orElse(-1);
-    return candidates.stream()
-        .filter(stage -> stage.getPlan().commitGroup() > committedGroup)
-        .toList();
-  }
-
-  /** Returns the broadcast inputs of {@code consumer} that the fallback can still replace. */
-  public List<FallbackPlan.EstimatedBroadcast> listEstimatedInputs(StageState consumer) {
-    FallbackPlan fallback = submission.plan().fallback();
-    return fallback == null || listUncommittedStages(List.of(consumer)).isEmpty()
-        ? List.of()
-        : fallback.broadcasts().stream()
-            .filter(broadcast -> broadcast.commitGroup() == consumer.getPlan().commitGroup())
-            .filter(
-                broadcast ->
-                    consumer
-                        .getPlan()
-                        .inputs()
-                        .contains(new StageInput(broadcast.stageId(), true, false)))
-            .toList();
   }
 
   private void rollBack(LogRecord.RolledBack record) {
@@ -206,7 +165,7 @@ public final class DurableJob {
   /** Returns the stage of the next table to publish, or null if every table is published. */
   public @Nullable StageState findNextTableStage() {
     StageState next = null;
-    for (StageState stage : stages) {
+    for (StageState stage : getStages()) {
       if (stage.findTarget() != null
           && stage.findCommit() == null
           && (next == null || stage.getPlan().commitGroup() < next.getPlan().commitGroup())) {
@@ -249,7 +208,7 @@ public final class DurableJob {
 
   private Stream<StageState> streamGroupTables() {
     int commitGroup = getCommitGroup();
-    return stages.stream()
+    return getStages().stream()
         .filter(
             stage -> stage.findTarget() != null && stage.getPlan().commitGroup() == commitGroup);
   }
@@ -260,9 +219,7 @@ public final class DurableJob {
 
   /** Returns the value of STAGE_ATTEMPT_ID(), which a new leader derives identically (F19). */
   public long getStageAttemptId(StageAttempt attempt) {
-    return firstStageAttemptId
-        + (long) (attempt.attempt() - 1) * allStages.size()
-        + attempt.stageId();
+    return firstStageAttemptId + planState.getAttemptOffset(attempt);
   }
 
   long getStateBytes() {
@@ -294,6 +251,7 @@ public final class DurableJob {
                             : stage.findCommit() != null));
   }
 
+  /** Has the first plan, whose tables and commit groups every revision keeps. */
   public JobSubmission getSubmission() {
     return submission;
   }
@@ -303,21 +261,25 @@ public final class DurableJob {
   }
 
   public StageGraph getGraph() {
-    return graph;
+    return planState.getGraph();
   }
 
-  /** Returns the highest stage id, which counts the stages of the fallback too. */
+  public PlanState getPlanState() {
+    return planState;
+  }
+
+  /** Returns the highest stage id, which counts the inactive stages too. */
   public int getMaxStageId() {
-    return allStages.size();
+    return planState.getAllStages().size();
   }
 
   /** Returns the stages of the plan in use, in the order of ids, which can have gaps. */
   public List<StageState> getStages() {
-    return stages;
+    return planState.getStages();
   }
 
   public StageState getStage(int stageId) {
-    return allStages.get(stageId - 1);
+    return planState.getAllStages().get(stageId - 1);
   }
 
   public List<TimelineEvent> getTimeline() {
@@ -334,7 +296,9 @@ public final class DurableJob {
 
   public long getLoggedCpuNanos() {
     return getUnacceptedCpuNanos()
-        + allStages.stream().mapToLong(stage -> stage.getMetrics().processCpuNanos()).sum();
+        + planState.getAllStages().stream()
+            .mapToLong(stage -> stage.getMetrics().processCpuNanos())
+            .sum();
   }
 
   public int getRollbackCount() {

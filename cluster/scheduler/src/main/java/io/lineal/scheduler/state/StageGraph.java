@@ -17,8 +17,8 @@ public final class StageGraph {
   private final BitSet sharedAcrossCommits = new BitSet();
 
   public StageGraph(JobPlan plan) {
-    List<StagePlan> stages = plan.listAllStages();
-    int size = stages.size() + 1;
+    List<StagePlan> stages = plan.stages();
+    int size = plan.listAllStages().size() + 1;
     producers = createSets(size);
     consumers = createSets(size);
     ancestors = createSets(size);

@@ -3,6 +3,7 @@ package io.lineal.table.planning;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableUris;
 import io.lineal.storage.RestoreMarkers;
+import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.VolumeGuard;
 import io.lineal.table.catalog.CatalogRegistry;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -84,6 +86,8 @@ final class PinnedTables {
   private final SharedLoads<@Nullable TableMetadata> metadataLoads = new SharedLoads<>();
 
   private final @Nullable Consumer<String> directoryCheck;
+  private BiFunction<String, Supplier<@Nullable TableMetadata>, @Nullable TableMetadata>
+      versionLoader = (_, load) -> load.get();
 
   /** {@code directoryCheck} can refuse a table's directory before it is read. */
   PinnedTables(@Nullable Consumer<String> directoryCheck) {
@@ -92,13 +96,18 @@ final class PinnedTables {
 
   /** Returns the version that {@link #pinTable} will pin. Any thread may call this. */
   @Nullable TableMetadata loadMetadata(String address, Supplier<@Nullable TableMetadata> load) {
-    return metadataLoads.loadOnce(address, load);
+    return metadataLoads.loadOnce(address, () -> versionLoader.apply(address, load));
+  }
+
+  /** Must precede all loads but the presets. */
+  void restoreVersions(InputVersions versions, Store store) {
+    versionLoader = (address, load) -> versions.loadTable(store, address, load);
   }
 
   /** Must precede all loads. */
   void presetVersions(LoadedVersions preset) {
     for (LoadedVersions.Version version : preset.getVersions()) {
-      var _ = loadMetadata(version.catalog().getAddress(), version::metadata);
+      var _ = metadataLoads.loadOnce(version.catalog().getAddress(), version::metadata);
     }
   }
 

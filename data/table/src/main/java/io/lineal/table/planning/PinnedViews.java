@@ -4,9 +4,11 @@ import io.lineal.table.catalog.IcebergViews;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,12 @@ public final class PinnedViews {
     Map<TableIdentifier, ViewMetadata> all = new HashMap<>(other.versions);
     all.putAll(versions);
     return new PinnedViews(all, loader);
+  }
+
+  Map<String, String> encodeVersions() {
+    Map<String, String> texts = new TreeMap<>();
+    versions.forEach((name, view) -> texts.put(name.toString(), ViewMetadataParser.toJson(view)));
+    return texts;
   }
 
   boolean containsAll(PinnedViews other) {

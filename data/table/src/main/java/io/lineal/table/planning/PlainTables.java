@@ -35,6 +35,7 @@ final class PlainTables {
   private final @Nullable Consumer<String> fileCheck;
   private final SharedLoads<Catalog.@Nullable Table> tables = new SharedLoads<>();
 
+  private @Nullable InputVersions pinnedVersions;
   private SharedInputs inputs = new SharedInputs(null);
 
   PlainTables(
@@ -46,6 +47,10 @@ final class PlainTables {
     this.store = store;
     this.resolver = resolver;
     this.settings = settings;
+  }
+
+  void restoreVersions(InputVersions versions) {
+    pinnedVersions = versions;
   }
 
   void shareInputs(SharedInputs sharedInputs) {
@@ -88,7 +93,9 @@ final class PlainTables {
     TableListing files =
         stored != null
             ? stored.restoreFiles()
-            : resolver.isDeclared(name) ? inputs.listFiles(definition, lister) : lister.get();
+            : resolver.isDeclared(name) || pinnedVersions != null
+                ? inputs.listFiles(definition, lister)
+                : lister.get();
     FileTable table =
         openFiles(
             name, plain, isDirectory, version, files, stored == null ? null : stored.sample());
@@ -160,7 +167,7 @@ final class PlainTables {
 
   private TableListing listFiles(String name, TableDefinition definition) {
     return TableListing.listPatterns(
-        store,
+        pinnedVersions == null ? store : pinnedVersions.hideLaterFiles(store),
         definition,
         uri -> {
           if (resolver.isDeclared(name)) {

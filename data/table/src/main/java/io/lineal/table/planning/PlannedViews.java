@@ -54,6 +54,7 @@ final class PlannedViews implements Metastore.Views {
   private final Consumer<String> writeCheck;
   private final Map<String, Entry> entriesByKey = new TreeMap<>();
 
+  private @Nullable InputVersions pinnedVersions;
   private final Set<String> requiredKeys = new HashSet<>();
   private final Set<ViewRead> reads = new LinkedHashSet<>();
   private final Map<TableIdentifier, ViewMetadata> readVersions = new HashMap<>();
@@ -97,6 +98,10 @@ final class PlannedViews implements Metastore.Views {
               Objects.requireNonNull(findView(name)).digestQuery(),
               findAnnouncementRoot(entry)));
     }
+  }
+
+  void restoreVersions(InputVersions versions) {
+    pinnedVersions = versions;
   }
 
   PinnedViews describePinnedViews() {
@@ -347,7 +352,11 @@ final class PlannedViews implements Metastore.Views {
         CatalogNames.createNamespace(
             warehouse.resolveNamespace(parts.subList(0, parts.size() - 1)));
     TableIdentifier identifier = new CatalogNames(warehouse).findView(namespace, parts.getLast());
+    ViewMetadata pinned = pinnedVersions == null ? null : pinnedVersions.findView(identifier);
     return new Entry(
-        CatalogNames.listParts(identifier), warehouse.loadView(identifier), false, null);
+        CatalogNames.listParts(identifier),
+        pinned != null ? pinned : warehouse.loadView(identifier),
+        false,
+        null);
   }
 }

@@ -111,6 +111,13 @@ public final class WarehouseCatalog implements Catalog {
     pinnedTables.presetVersions(preset);
   }
 
+  /** Pins the tables and views as an earlier planning of the job has. Must precede all loads. */
+  public void restoreVersions(InputVersions versions) {
+    pinnedTables.restoreVersions(versions, store);
+    plainTables.restoreVersions(versions);
+    metastore.restoreVersions(versions);
+  }
+
   /** Takes the listings of files from {@code inputs}. Must precede all loads. */
   public void shareListings(SharedInputs inputs) {
     plainTables.shareInputs(inputs);

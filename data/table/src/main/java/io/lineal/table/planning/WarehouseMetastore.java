@@ -157,6 +157,10 @@ public final class WarehouseMetastore implements Metastore {
     return !names.isInWarehouse(name) || namespaces.canLocateTable(names.getNamespace(name));
   }
 
+  void restoreVersions(InputVersions versions) {
+    views.restoreVersions(versions);
+  }
+
   PinnedViews describePinnedViews() {
     return views.describePinnedViews();
   }

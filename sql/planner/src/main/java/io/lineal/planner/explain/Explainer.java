@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lineal.core.Serialization;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Origin;
+import io.lineal.core.plan.SizeCheck;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.CatalogUpdate;
 import io.lineal.planner.logical.Lists;
@@ -18,9 +19,22 @@ public final class Explainer {
     return String.join(
         "\n",
         Lists.concat(
-            Lists.map(plan.stages(), Explainer::formatStage),
+            Lists.concat(
+                Lists.map(plan.stages(), Explainer::formatStage),
+                Lists.map(describeChecks(plan), check -> check + "\n")),
             Lists.map(
                 listCatalogChanges(plan), change -> "After the last commit: " + change + "\n")));
+  }
+
+  private static List<String> describeChecks(JobPlan plan) {
+    return Lists.map(
+        Lists.filter(plan.sizeChecks(), check -> check.role() != SizeCheck.Role.SHUFFLE),
+        check ->
+            "The plan is revised if stage %d has far %s than the estimated %d rows"
+                .formatted(
+                    check.stageId(),
+                    check.role() == SizeCheck.Role.BROADCAST ? "more" : "fewer",
+                    (long) check.rowCount()));
   }
 
   private static List<String> listCatalogChanges(JobPlan plan) {
@@ -85,6 +99,7 @@ public final class Explainer {
           .put("estimated_bytes", stage.estimatedBytes());
       OperatorFormatter.formatTree(stage.root()).forEach(item.putArray("operators")::add);
     }
+    describeChecks(plan).forEach(json.putArray("size_checks")::add);
     listCatalogChanges(plan).forEach(json.putArray("catalog_changes")::add);
     return json;
   }

@@ -10,8 +10,6 @@ import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.catalog.FunctionProperties.Trait;
-import java.math.BigInteger;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -49,10 +47,9 @@ public final class Expressions {
     return createCall("case", value.type(), condition, value, createNull(value.type()));
   }
 
-  /** Returns two BIGINT hashes of {@code values}, under a new random key. */
+  /** Returns two BIGINT hashes of {@code values}, under the job's random key. */
   public static List<Expression> createDigest(List<? extends Expression> values) {
-    Expression key =
-        new Literal(new BigInteger(128, new SecureRandom()).toString(16), DataType.STRING);
+    Expression key = new Literal(DigestKey.getCurrent().digits(), DataType.STRING);
     DataType type =
         DataType.createStruct(
             List.of(new Field("first", DataType.BIGINT), new Field("second", DataType.BIGINT)));

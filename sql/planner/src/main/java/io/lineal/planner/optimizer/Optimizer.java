@@ -1,7 +1,7 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.core.plan.FallbackPlan;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.SizeCheck;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
@@ -39,7 +39,7 @@ public final class Optimizer {
                     registry,
                     factory,
                     plan ->
-                        FallbackPlan.isAlwaysKept(
+                        SizeCheck.isAlwaysKept(
                             upperBounds.estimateSize(plan).getByteCount(), broadcastThreshold))
                 ::rewritePlan)
         .rewriteOutputs(outputs);

@@ -1,31 +1,51 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.FallbackPlan;
-import io.lineal.core.plan.FallbackPlan.EstimatedBroadcast;
+import io.lineal.core.plan.MeasuredSize;
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.RevisionRequest;
+import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.SizeCheck;
+import io.lineal.core.plan.SizeCheck.Role;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.plan.StagePlan;
+import io.lineal.core.settings.PlannerSettings;
+import io.lineal.planner.PlanningContext;
+import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Decides which join inputs are small enough to broadcast, and lists those that may not be. */
+/** Decides which join inputs are small enough to broadcast, and lists the sizes to check. */
 final class BroadcastPolicy {
+  /** A slot shuffles this much in about the time that a revision takes. */
+  private static final double MIN_SAVED_BYTES_PER_SLOT = 32 << 20;
+
   private final long threshold;
+  private final PlannerSettings.MeasurementMode revisionMode;
+  private final int slotCount;
+  private final @Nullable RevisionRequest revision;
   private final Estimator estimator;
   private final Estimator upperBounds;
   private final StageCollector graph;
   private final int firstBoundedGroup;
-  private final List<EstimatedBroadcast> estimatedBroadcasts = new ArrayList<>();
+  private final List<SizeCheck> joinChecks = new ArrayList<>();
 
   /** From commit group {@code firstBoundedGroup} on, an estimate alone permits no broadcast. */
   BroadcastPolicy(
-      long threshold,
+      Settings settings,
+      PlanningContext context,
       Estimator estimator,
       Estimator upperBounds,
       StageCollector graph,
       int firstBoundedGroup) {
-    this.threshold = threshold;
+    threshold = settings.getValue(PlannerSettings.BROADCAST_THRESHOLD);
+    revisionMode = settings.getValue(PlannerSettings.REVISIONS);
+    slotCount = context.slotCount();
+    revision = context.revision();
     this.estimator = estimator;
     this.upperBounds = upperBounds;
     this.graph = graph;
@@ -46,27 +66,94 @@ final class BroadcastPolicy {
     Fragment broadcast = graph.broadcastRows(rows, size);
     if (isSmall(plan) && !isBounded(plan)) {
       int stageId = ((PlanNode.BroadcastRead) broadcast.root()).stageId();
-      double rowWidth = size.getRowWidth(broadcast.columns());
-      estimatedBroadcasts.add(
-          new EstimatedBroadcast(
-              stageId,
-              graph.getCommitGroup(),
-              rowWidth,
-              Math.min(1, rowWidth / graph.getRowWidth(stageId))));
+      joinChecks.add(createJoinCheck(stageId, Role.BROADCAST, size, broadcast, 0));
     }
     return broadcast;
   }
 
-  List<EstimatedBroadcast> getEstimatedBroadcasts() {
-    return List.copyOf(estimatedBroadcasts);
+  /** Returns whether a finished stage has the rows of {@code plan}, partitioned by keys. */
+  boolean wasShuffled(LogicalNode plan) {
+    if (revision == null) {
+      return false;
+    }
+    long signature = estimator.findSignature(estimator.estimateSize(plan));
+    List<Integer> stageIds =
+        Lists.map(
+            Lists.filter(revision.measuredSizes(), size -> size.signature() == signature),
+            MeasuredSize::stageId);
+    return revision.stages().stream()
+        .anyMatch(
+            stage ->
+                stageIds.contains(stage.id())
+                    && stage.output() instanceof StageOutput.Shuffle(Partitioning.Hash hash)
+                    && !hash.columns().isEmpty());
   }
 
-  /** Returns whether a fallback plan or a bound limits the cost of underestimating {@code plan}. */
+  /** Records that a join has shuffled {@code probe} only because {@code build} seems large. */
+  void checkShuffledBuild(
+      Fragment build, LogicalNode buildPlan, Fragment probe, LogicalNode probePlan) {
+    Estimate size = estimator.estimateSize(buildPlan);
+    boolean isGuessed = size.rowCount() < upperBounds.estimateSize(buildPlan).rowCount();
+    if (build.root() instanceof PlanNode.ShuffleRead buildRead
+        && probe.root() instanceof PlanNode.ShuffleRead probeRead
+        && threshold > 0
+        && isGuessed
+        && graph.getCommitGroup() < firstBoundedGroup
+        && estimator.estimateSize(probePlan).getByteCount()
+            >= MIN_SAVED_BYTES_PER_SLOT * slotCount) {
+      joinChecks.add(
+          createJoinCheck(
+              buildRead.stageId(), Role.SHUFFLED_BUILD, size, build, probeRead.stageId()));
+    }
+  }
+
+  private SizeCheck createJoinCheck(
+      int stageId, Role role, Estimate size, Fragment rows, int otherStageId) {
+    double rowWidth = size.getRowWidth(rows.columns());
+    return new SizeCheck(
+        stageId,
+        role,
+        graph.getCommitGroup(),
+        estimator.findSignature(size),
+        size.rowCount(),
+        rowWidth,
+        Math.min(1, rowWidth / graph.getRowWidth(stageId)),
+        otherStageId);
+  }
+
+  /**
+   * Returns the checks of the join inputs, after those of all shuffles that have a logical plan.
+   */
+  List<SizeCheck> listChecks(List<StagePlan> stages) {
+    if (revisionMode == PlannerSettings.MeasurementMode.NEVER
+        || (revisionMode == PlannerSettings.MeasurementMode.AUTO && joinChecks.isEmpty())) {
+      return List.of();
+    }
+    List<SizeCheck> checks = new ArrayList<>();
+    for (StagePlan stage : stages) {
+      Estimate size = graph.findOutputSize(stage.id());
+      if (size != null && estimator.findSignature(size) != 0 && !PlanNode.isPartial(stage.root())) {
+        checks.add(
+            new SizeCheck(
+                stage.id(),
+                Role.SHUFFLE,
+                stage.commitGroup(),
+                estimator.findSignature(size),
+                size.rowCount(),
+                graph.getRowWidth(stage.id()),
+                1,
+                0));
+      }
+    }
+    return Lists.concat(checks, joinChecks);
+  }
+
+  /** Returns whether a revision or a bound limits the cost of underestimating {@code plan}. */
   boolean trustsEstimate(LogicalNode plan) {
     return graph.getCommitGroup() < firstBoundedGroup || isBounded(plan);
   }
 
   private boolean isBounded(LogicalNode plan) {
-    return FallbackPlan.isAlwaysKept(upperBounds.estimateSize(plan).getByteCount(), threshold);
+    return SizeCheck.isAlwaysKept(upperBounds.estimateSize(plan).getByteCount(), threshold);
   }
 }

@@ -105,6 +105,11 @@ final class JoinPlanner {
       buildInput = broadcastSide(build);
     } else {
       List<Fragment> inputs = partitionSides(probe, probeInput, build);
+      if (canBroadcast(leftIsBuilt) && !inputs.getFirst().equals(probeInput)) {
+        context
+            .broadcasts()
+            .checkShuffledBuild(inputs.getLast(), build.plan(), inputs.getFirst(), probe.plan());
+      }
       probeInput = inputs.getFirst();
       buildInput = inputs.getLast();
     }
@@ -122,9 +127,19 @@ final class JoinPlanner {
         .withDistribution(deriveDistribution(probe, probeInput, build, buildInput, leftIsBuilt));
   }
 
-  /** A fallback plan would repeat the broadcast of a hinted input, and of one without a key. */
+  /** A revision would repeat the broadcast of a hinted input, and of one without a key. */
   private Fragment broadcastSide(Side build) {
-    Fragment rows = planSide(build, List.of());
+    // A broadcast can read the partitions of a finished shuffle, whose stage a revision then keeps.
+    Fragment rows =
+        !equalities.isEmpty()
+                && !(build.plan() instanceof SharedRead)
+                && context.broadcasts().wasShuffled(build.plan())
+            ? partitionSide(
+                build,
+                planSide(build, getHashKeys(build)),
+                Lists.findIndexes(equalities, _ -> true),
+                TaskCount.createForShuffle(0))
+            : planSide(build, List.of());
     boolean canShuffle =
         !equalities.isEmpty() || (join.membership() != null && join.conditions().isEmpty());
     BroadcastHint hint = findHint(build.plan());

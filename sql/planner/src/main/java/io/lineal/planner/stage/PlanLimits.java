@@ -38,11 +38,6 @@ public final class PlanLimits {
     }
   }
 
-  /** A job that fits the limit without its fallback must still run. */
-  public static JobPlan dropOversizedFallback(JobPlan plan) {
-    return plan.fallback() != null && countNodes(plan) > MAX_SIZE ? plan.withFallback(null) : plan;
-  }
-
   /** Returns the number of nodes in the plan's expressions and types. */
   public static long countNodes(JobPlan plan) {
     return plan.listAllStages().stream().mapToLong(stage -> measureSize(stage.root())).sum();

@@ -7,6 +7,7 @@ import io.lineal.core.plan.Determinism;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Origin;
 import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanCopier;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StageInput;
@@ -24,7 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Collects stages, and connects each to its consumer by a shuffle or a broadcast. */
@@ -50,7 +51,8 @@ final class StageCollector {
   private record Draft(
       Fragment fragment,
       String name,
-      Supplier<StageOutput> output,
+      IntFunction<StageOutput> output,
+      TaskCount partitionCount,
       List<PlanNode> sampleReads,
       int commitGroup,
       ErrorSite site) {}
@@ -58,6 +60,7 @@ final class StageCollector {
   private final Settings settings;
   private final TaskSizing sizing;
   private final List<Draft> drafts = new ArrayList<>();
+  private final Map<Integer, Estimate> sizesByStageId = new HashMap<>();
   private final Map<Integer, Double> rowWidthsByStageId = new HashMap<>();
   private final Set<PlanNode> clusteringSorts = Collections.newSetFromMap(new IdentityHashMap<>());
   private final int firstStageId;
@@ -85,6 +88,11 @@ final class StageCollector {
   /** Returns the estimated bytes of a row that a shuffle stage writes. */
   double getRowWidth(int stageId) {
     return Objects.requireNonNull(rowWidthsByStageId.get(stageId));
+  }
+
+  /** Returns null unless the stage writes a shuffle. */
+  @Nullable Estimate findOutputSize(int stageId) {
+    return sizesByStageId.get(stageId);
   }
 
   void addSourceBytes(double byteCount) {
@@ -120,7 +128,15 @@ final class StageCollector {
   }
 
   void addOutputStage(Fragment fragment, StageOutput output) {
-    addDraft(new Draft(fragment, "", () -> output, List.of(), commitGroup, site));
+    addDraft(
+        new Draft(
+            fragment,
+            "",
+            _ -> output,
+            TaskCount.createForShuffle(1),
+            List.of(),
+            commitGroup,
+            site));
   }
 
   /**
@@ -191,11 +207,13 @@ final class StageCollector {
         new Draft(
             producer,
             name,
-            () -> new StageOutput.Shuffle(partitioning.apply(taskCount.resolveCount(settings))),
+            count -> new StageOutput.Shuffle(partitioning.apply(count)),
+            taskCount,
             sampleReads,
             commitGroup,
             site));
     int stageId = firstStageId + drafts.size() - 1;
+    sizesByStageId.put(stageId, size);
     rowWidthsByStageId.put(stageId, size.getRowWidth(producer.columns()));
     double byteCount = size.rowCount() * getRowWidth(stageId);
     shuffledBytesByStageId.put(stageId, byteCount);
@@ -295,6 +313,34 @@ final class StageCollector {
     drafts.add(draft);
   }
 
+  /**
+   * Gives a stage the counts of the started stage that it otherwise equals, so that a revision
+   * keeps that.
+   */
+  void keepTaskCounts(List<StagePlan> startedStages) {
+    Map<Integer, Integer> startedIds = new HashMap<>();
+    IntUnaryOperator toStartedId = id -> startedIds.getOrDefault(id, -1);
+    for (int i = 0; i < drafts.size(); i++) {
+      Draft draft = drafts.get(i);
+      PlanNode root = PlanCopier.replaceStageIds(draft.fragment().root(), toStartedId);
+      for (StagePlan stage : startedStages) {
+        int partitionCount =
+            stage.output() instanceof StageOutput.Shuffle(Partitioning partitioning)
+                ? partitioning.partitionCount()
+                : 1;
+        if (!startedIds.containsValue(stage.id())
+            && root.equals(stage.root())
+            && PlanCopier.replaceStageIds(draft.output().apply(partitionCount), toStartedId)
+                .equals(stage.output())) {
+          draft.fragment().taskCount().keepCount(stage.taskCount());
+          draft.partitionCount().keepCount(partitionCount);
+          startedIds.put(firstStageId + i, stage.id());
+          break;
+        }
+      }
+    }
+  }
+
   List<StagePlan> createStages(DeterminismAnalysis analysis) {
     int maxTaskCount = sizing.computeShuffleLimit(sourceBytes);
     drafts.forEach(draft -> draft.fragment().taskCount().limitShuffleEstimate(maxTaskCount));
@@ -325,7 +371,7 @@ final class StageCollector {
               taskCount,
               fragment.taskCount().countSpareTasks(settings),
               inputs,
-              draft.output().get(),
+              draft.output().apply(draft.partitionCount().resolveCount(settings)),
               draft.commitGroup(),
               DeterminismAnalysis.findWorstClass(origins),
               DeterminismAnalysis.findWorstClass(Lists.concat(origins, inherited)),

@@ -2,10 +2,11 @@ package io.lineal.planner.stage;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.FallbackPlan.EstimatedBroadcast;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.RevisionRequest;
 import io.lineal.core.plan.Settings;
+import io.lineal.core.plan.SizeCheck;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.settings.PlannerSettings.SpeculationMode;
@@ -48,15 +49,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts logical plans into stages, with as few shuffles as the operators' keys allow. */
 public final class StagePlanner {
   /**
    * @param cost the estimated cost in bytes
-   * @param broadcasts the join inputs that only an estimate shows to be small
    */
-  public record PlannedStages(
-      List<StagePlan> stages, double cost, List<EstimatedBroadcast> broadcasts) {}
+  public record PlannedStages(List<StagePlan> stages, double cost, List<SizeCheck> sizeChecks) {}
 
   private final SourceText source;
   private final ColumnRegistry registry;
@@ -72,6 +72,7 @@ public final class StagePlanner {
   private final ScanPlanner scans = new ScanPlanner();
   private final Map<RowSource, SourcePlanner> sources = new LinkedHashMap<>();
   private final SpeculationMode speculationMode;
+  private final @Nullable RevisionRequest revision;
 
   /**
    * @param firstBoundedGroup the commit group from which an estimate alone permits no broadcast
@@ -87,17 +88,14 @@ public final class StagePlanner {
     this.source = source;
     this.registry = registry;
     this.factory = factory;
+    revision = planningContext.revision();
     speculationMode = settings.getValue(PlannerSettings.DISTINCT_SPECULATION);
     sizing = new TaskSizing(Math.max(planningContext.slotCount(), 1));
     laterKeys = new DownstreamKeys(settings, planningContext.hasRemoteWorkers());
     graph = new StageCollector(settings, sizing, firstStageId);
     broadcasts =
         new BroadcastPolicy(
-            settings.getValue(PlannerSettings.BROADCAST_THRESHOLD),
-            estimator,
-            upperBounds,
-            graph,
-            firstBoundedGroup);
+            settings, planningContext, estimator, upperBounds, graph, firstBoundedGroup);
   }
 
   /** Returns what each further stage adds to the cost of a plan. */
@@ -119,11 +117,15 @@ public final class StagePlanner {
       graph.addOutputStage(
           new OutputPlanner(createContext()).planOutput(output), output.destination());
     }
+    if (revision != null) {
+      graph.keepTaskCounts(
+          Lists.filter(
+              revision.stages(), stage -> revision.startedStageIds().contains(stage.id())));
+    }
     List<StagePlan> stages =
         graph.createStages(new DeterminismAnalysis(source, registry, factory.getFunctions()));
     sources.values().forEach(SourcePlanner::finishPlanning);
-    return new PlannedStages(
-        stages, graph.estimateCost(stages), broadcasts.getEstimatedBroadcasts());
+    return new PlannedStages(stages, graph.estimateCost(stages), broadcasts.listChecks(stages));
   }
 
   private StageContext createContext() {

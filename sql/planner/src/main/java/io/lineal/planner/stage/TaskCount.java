@@ -11,6 +11,7 @@ import io.lineal.core.settings.ShuffleSettings;
 final class TaskCount {
   private TaskCount representative = this;
   private int pinnedCount;
+  private int keptCount;
   private int estimatedCount = 1;
   private int worstCaseCount = 1;
   private boolean readsShuffle;
@@ -51,6 +52,13 @@ final class TaskCount {
 
   void raiseEstimate(int count) {
     findRepresentative().estimatedCount = Math.max(getEstimatedCount(), count);
+  }
+
+  /** Replaces the automatic count by that of a started stage, once the whole graph is known. */
+  void keepCount(int count) {
+    if (findRepresentative().keptCount == 0) {
+      findRepresentative().keptCount = count;
+    }
   }
 
   int getWorstCaseCount() {
@@ -126,6 +134,7 @@ final class TaskCount {
         count.readsShuffle
             ? settings.getValue(ShuffleSettings.SHUFFLE_PARTITIONS)
             : count.broadcast ? 0 : settings.getValue(PlannerSettings.SCAN_TASKS);
-    return count.pinnedCount > 0 ? count.pinnedCount : configured > 0 ? configured : automaticCount;
+    int unconfigured = count.keptCount > 0 ? count.keptCount : automaticCount;
+    return count.pinnedCount > 0 ? count.pinnedCount : configured > 0 ? configured : unconfigured;
   }
 }

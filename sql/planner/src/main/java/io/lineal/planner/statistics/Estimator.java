@@ -51,6 +51,9 @@ public final class Estimator {
       Set.of("min", "max", "first", "last", "any_value", "min_by", "max_by");
 
   private final boolean isUpperBound;
+  private final Measurements measurements = Measurements.getCurrent();
+  private final Signatures signatures = new Signatures();
+  private final IdentityHashMap<Estimate, LogicalNode> nodesByEstimate = new IdentityHashMap<>();
   private final IdentityHashMap<LogicalNode, Estimate> estimates = new IdentityHashMap<>();
 
   public Estimator() {
@@ -73,9 +76,20 @@ public final class Estimator {
     Estimate estimate = estimates.get(node);
     if (estimate == null) {
       estimate = isUpperBound ? computeUpperBound(node) : computeEstimate(node);
+      Long rowCount = isUpperBound ? null : measurements.findRowCount(node, signatures);
+      estimate = rowCount == null ? estimate : estimate.withRowCount(rowCount.doubleValue());
       estimates.put(node, estimate);
+      nodesByEstimate.putIfAbsent(estimate, node);
     }
     return estimate;
+  }
+
+  /**
+   * Identifies the rows of a result of {@link #estimateSize} in any plan; 0 for another estimate.
+   */
+  public long findSignature(Estimate estimate) {
+    LogicalNode node = nodesByEstimate.get(estimate);
+    return node == null ? 0 : signatures.getSignature(node);
   }
 
   private Estimate computeUpperBound(LogicalNode plan) {

@@ -8,7 +8,6 @@ import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.PruningRanges;
-import java.time.ZoneOffset;
 import java.util.List;
 
 /** Estimates predicates. Guesses are high, because an underestimate can broadcast a large input. */
@@ -40,7 +39,7 @@ final class FilterEstimator {
     if (!(predicate instanceof Call call)) {
       return scaleRows(input, FLAG_SELECTIVITY);
     }
-    Expression range = new PruningRanges(ZoneOffset.UTC).findRange(call);
+    Expression range = new PruningRanges(Measurements.getCurrent().getTimeZone()).findRange(call);
     if (range != null
         && Expressions.getColumns(range).stream()
             .allMatch(column -> hasBounds(input.getColumn(column)))) {

@@ -34,14 +34,16 @@ public final class ConsistencyChecker {
   /** By stage id, the value of each partition in the outputs added so far. */
   private final Map<Integer, Map<Integer, Long>> partitionValues = new HashMap<>();
 
-  /** By original stage id, because a stage's fallback is a further attempt of it. */
   private final Map<Integer, Long> stageAttemptIds = new HashMap<>();
 
   public ConsistencyChecker(SimulatedPlan plan) {
     this.plan = plan;
   }
 
-  /** Adds the files of one output, which must agree with all outputs added before. */
+  /**
+   * Adds the files of one output, which must agree with all outputs added before. Ids are those of
+   * the first plan.
+   */
   public void checkOutput(int stageId, List<ProducedData> files) {
     checkCoverage(stageId, files);
     visited.clear();
@@ -78,8 +80,7 @@ public final class ConsistencyChecker {
     long attemptId = output.getAssignment().stageAttemptId();
     Violation.checkThat(
         plan.plan().getStage(stageId).determinism() == Determinism.DETERMINISTIC
-            || stageAttemptIds.computeIfAbsent(plan.getOriginalId(stageId), _ -> attemptId)
-                == attemptId,
+            || stageAttemptIds.computeIfAbsent(stageId, _ -> attemptId) == attemptId,
         "P1: published rows carry two attempt tags of stage %d",
         stageId);
     NavigableMap<Integer, ProducedData> tasks =
@@ -132,7 +133,12 @@ public final class ConsistencyChecker {
             parts);
         nextTask = part.producerTasks().end();
       }
-      int producerId = parts.getFirst().producerStageId();
+      int producerId =
+          outputs.stream()
+              .filter(output -> parts.getFirst().equals(output.getAssignment().skewSplit()))
+              .findFirst()
+              .orElseThrow()
+              .getOriginalId(parts.getFirst().producerStageId());
       int producerTaskCount = Objects.requireNonNull(contributions.get(producerId)).lastKey() + 1;
       Violation.checkThat(
           nextTask == producerTaskCount && nextTask >= plan.plan().getStage(producerId).taskCount(),

@@ -5,10 +5,12 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.SegmentSource;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.PlanRevision;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.LogRecord;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -18,6 +20,8 @@ import java.util.Set;
  * warehouse checks 5 and 6 at each commit.
  */
 public final class InvariantChecker {
+  private static final int MAX_REVISION_COUNT = 3;
+
   private final LogModel emitted = new LogModel();
   private final LogModel durable = new LogModel();
 
@@ -51,7 +55,8 @@ public final class InvariantChecker {
         || !attempt.currentBatches.contains(segment)) {
       return false;
     }
-    return Objects.requireNonNull(job.plan).listAllStages().stream()
+
+    return Objects.requireNonNull(job.plan).stages().stream()
         .filter(stage -> !job.everSealedStageIds.contains(stage.id()))
         .flatMap(stage -> stage.inputs().stream())
         .anyMatch(input -> input.stageId() == segment.stage().stageId());
@@ -63,9 +68,7 @@ public final class InvariantChecker {
       switch (record) {
         case LogRecord.BatchAccepted accepted -> checkAcceptance(job, accepted.report().batch());
         case LogRecord.RolledBack rollback -> checkRollback(job, rollback);
-        case LogRecord.FallbackStarted _ ->
-            Violation.checkThat(
-                !job.commitOpen, "Invariant 5: %s follows the start of a commit", record);
+        case LogRecord.PlanRevised revised -> checkRevision(job, revised);
         case LogRecord.JobEnded _ ->
             Violation.checkThat(
                 !job.commitOpen, "Invariant 6: %s ended with an open commit", record.jobId());
@@ -107,10 +110,34 @@ public final class InvariantChecker {
         segment);
   }
 
+  /**
+   * A revision is bounded, never races with a commit, and keeps what a commit or a kept stage
+   * reads.
+   */
+  private static void checkRevision(LogModel.Job job, LogRecord.PlanRevised record) {
+    PlanRevision revision = record.revision();
+    if (revision == null) {
+      return;
+    }
+    Violation.checkThat(!job.commitOpen, "Invariant 5: %s follows the start of a commit", record);
+    Violation.checkThat(
+        job.revisionCount < MAX_REVISION_COUNT, "%s exceeds the limit on revisions", record);
+    List<Integer> keptIds = revision.keptStageIds();
+    for (StagePlan stage : Objects.requireNonNull(job.plan).stages()) {
+      Violation.checkThat(
+          keptIds.contains(stage.id())
+              ? stage.inputs().stream().allMatch(input -> keptIds.contains(input.stageId()))
+              : stage.commitGroup() > job.findCommittedGroup(),
+          "Invariant 5: %s discards stage %d after its commit, or its input",
+          record,
+          stage.id());
+    }
+  }
+
   /** The rollback set is closed under started consumers, and never races with a commit. */
   private void checkRollback(LogModel.Job job, LogRecord.RolledBack rollback) {
     Violation.checkThat(!job.commitOpen, "Invariant 5: %s follows the start of a commit", rollback);
-    for (StagePlan stage : Objects.requireNonNull(job.plan).listAllStages()) {
+    for (StagePlan stage : Objects.requireNonNull(job.plan).stages()) {
       boolean started =
           emitted.findAttempt(emitted.getCurrentAttempt(rollback.jobId(), stage.id())) != null;
       boolean affected =
@@ -129,6 +156,7 @@ public final class InvariantChecker {
           case Command.SendMessage send -> isJustified(send.message());
           case Command.Reply reply ->
               reply.jobId() == null || durable.findJob(reply.jobId()) != null;
+          case Command.RevisePlan revise -> durable.findJob(revise.job().jobId()) != null;
           case Command.CheckVolumes check -> durable.findJob(check.job().jobId()) != null;
           case Command.RunTransaction run -> {
             LogModel.Job job = durable.findJob(run.job().jobId());
@@ -151,7 +179,11 @@ public final class InvariantChecker {
 
   private boolean isJustified(CoordinatorMessage message) {
     return switch (message) {
-      case CoordinatorMessage.StartJob start -> durable.findJob(start.jobId()) != null;
+      case CoordinatorMessage.StartJob start -> {
+        LogModel.Job job = durable.findJob(start.jobId());
+        yield job != null
+            && (job.plan == null || job.plan.listAllStages().containsAll(start.plan().stages()));
+      }
       case CoordinatorMessage.RunBatch run ->
           durable.findAttempt(run.batch().stage()) != null
               && run.inputs().stream().allMatch(this::isSealed);

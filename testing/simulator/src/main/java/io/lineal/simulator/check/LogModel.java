@@ -3,13 +3,16 @@ package io.lineal.simulator.check;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanRevision;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.scheduler.api.LogRecord;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -43,8 +46,21 @@ final class LogModel {
 
     @Nullable JobPlan plan;
     int startedCommitCount;
+    int revisionCount;
     boolean commitOpen;
     boolean ended;
+
+    /** Returns the last commit group whose commit has started, or -1. */
+    int findCommittedGroup() {
+      return Objects.requireNonNull(plan).stages().stream()
+          .filter(stage -> stage.output() instanceof StageOutput.TableWrite)
+          .mapToInt(StagePlan::commitGroup)
+          .distinct()
+          .sorted()
+          .limit(startedCommitCount)
+          .max()
+          .orElse(-1);
+    }
   }
 
   private final Map<String, Job> jobs = new HashMap<>();
@@ -92,23 +108,21 @@ final class LogModel {
           job.reclassifiedStageIds.add(rollback.reclassifiedStageId());
         }
       }
-      case LogRecord.FallbackStarted _ -> {
+      case LogRecord.PlanRevised(String jobId, _, _, PlanRevision revision, _)
+          when revision != null -> {
         JobPlan plan = Objects.requireNonNull(job.plan);
-        int committedGroup =
-            plan.stages().stream()
-                .filter(stage -> stage.output() instanceof StageOutput.TableWrite)
-                .mapToInt(StagePlan::commitGroup)
-                .distinct()
-                .sorted()
-                .limit(job.startedCommitCount)
-                .max()
-                .orElse(-1);
+        List<StagePlan> stages = new ArrayList<>();
         for (StagePlan stage : plan.stages()) {
-          Attempt attempt = attempts.get(getCurrentAttempt(record.jobId(), stage.id()));
-          if (attempt != null && stage.commitGroup() > committedGroup) {
+          Attempt attempt = attempts.get(getCurrentAttempt(jobId, stage.id()));
+          if (revision.keptStageIds().contains(stage.id())) {
+            stages.add(stage);
+          } else if (attempt != null) {
             attempt.rolledBack = true;
           }
         }
+        stages.addAll(revision.newStages());
+        job.plan = plan.withStages(stages, List.of());
+        job.revisionCount++;
       }
       case LogRecord.CommitStarted _ -> {
         job.startedCommitCount++;

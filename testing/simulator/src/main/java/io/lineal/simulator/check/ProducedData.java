@@ -10,6 +10,7 @@ import io.lineal.core.task.DuplicateSample;
 import io.lineal.core.task.HashSum;
 import io.lineal.core.task.TaskRange;
 import io.lineal.core.task.TaskResults;
+import io.lineal.simulator.plan.SimulatedPlan;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,8 @@ public final class ProducedData {
   private final long[] values;
   private final long valueSum;
   private final boolean isRefuted;
+  private final JobPlan plan;
+  private final int stageId;
 
   /**
    * Computes a value per task that depends on every value read, but not on how the producers' tasks
@@ -37,20 +40,23 @@ public final class ProducedData {
    * value of the whole partition, as their rows do.
    *
    * @param draw the execution's random choices, or 0 for a deterministic stage
+   * @param plan the one that the worker has
    */
   public ProducedData(
       CoordinatorMessage.RunBatch assignment, List<ProducedData> inputs, long draw, JobPlan plan) {
+    this.plan = plan;
     PlanNode root = plan.getStage(assignment.batch().stage().stageId()).root();
     isRefuted =
         (root.containsSpeculation()
                 && assignment.batch().stage().attempt() == PlanNode.Speculation.OPTIMISTIC_ATTEMPT)
             || inputs.stream().anyMatch(ProducedData::isRefuted);
     this.assignment = assignment;
+    this.stageId = getOriginalId(assignment.batch().stage().stageId());
     this.inputs = List.copyOf(inputs);
     Map<Integer, Long> sumsByStage = new HashMap<>();
     Map<Integer, Map<Integer, Long>> partitionSumsByStage = new HashMap<>();
     for (ProducedData input : inputs) {
-      if (isReadByTask(plan, getStageId(), input.getStageId())) {
+      if (isReadByTask(plan, getBatch().stage().stageId(), input.getBatch().stage().stageId())) {
         input.addValuesTo(
             partitionSumsByStage.computeIfAbsent(input.getStageId(), _ -> new HashMap<>()));
       } else {
@@ -108,8 +114,13 @@ public final class ProducedData {
     return assignment.batch();
   }
 
+  /** Returns the stage of the first plan, of which a revision's stage is a further attempt. */
   public int getStageId() {
-    return getBatch().stage().stageId();
+    return stageId;
+  }
+
+  int getOriginalId(int revisedStageId) {
+    return SimulatedPlan.getOriginalId(plan.getStage(revisedStageId).description());
   }
 
   /** Returns one row per task, with the task's value as its fingerprint. */

@@ -49,6 +49,8 @@ final class SimulatedBatch {
   private final CoordinatorMessage.RunBatch assignment;
   private final BatchId id;
   private final SimulatedClient client;
+  private final JobPlan plan;
+  private final int originalStageId;
   private final Map<StageAttempt, BitSet> consumedTasks = new HashMap<>();
   private final List<ProducedData> inputs = new ArrayList<>();
   private final Set<String> reportedSourceIds = new HashSet<>();
@@ -65,6 +67,9 @@ final class SimulatedBatch {
     this.assignment = assignment;
     this.id = assignment.batch();
     this.client = world.getClient(id.stage().jobId());
+    this.plan = worker.getPlan(id.stage().jobId());
+    this.originalStageId =
+        SimulatedPlan.getOriginalId(plan.getStage(id.stage().stageId()).description());
   }
 
   boolean isImmediate() {
@@ -185,7 +190,7 @@ final class SimulatedBatch {
   }
 
   private boolean readsAlignedInput(int producerId, SegmentList list) {
-    JobPlan plan = client.getPlan().plan();
+
     return ProducedData.isReadByTask(plan, id.stage().stageId(), producerId)
         && plan.getStage(producerId).hasAlignedOutput(list.getAllTasks().end());
   }
@@ -312,11 +317,14 @@ final class SimulatedBatch {
   }
 
   private void writeOutput() {
-    SimulatedPlan plan = client.getPlan();
+
     int stageId = id.stage().stageId();
     ProducedData output =
         new ProducedData(
-            assignment, inputs, plan.isRandom(stageId) ? world.random.nextLong() : 0, plan.plan());
+            assignment,
+            inputs,
+            client.getPlan().isRandom(originalStageId) ? world.random.nextLong() : 0,
+            plan);
     OutputFiles files;
     if (assignment.outputDirectory() != null && world.capacity.refusesWrite()) {
       worker.finishBatch(
@@ -335,7 +343,7 @@ final class SimulatedBatch {
               + world.commitFaults.getRestoreCount();
       int rowCount = id.tasks().getTaskCount();
       files =
-          plan.plan().getStage(stageId).output() instanceof StageOutput.TableWrite
+          plan.getStage(stageId).output() instanceof StageOutput.TableWrite
               ? OutputFiles.createForTable(
                   List.of(new OutputManifest(uri, 1, 1, 0, 0, 1, rowCount, 1, List.of())),
                   List.of())
@@ -367,13 +375,12 @@ final class SimulatedBatch {
 
   private PartitionSizes createSizes() {
     int stageId = id.stage().stageId();
-    if (!(client.getPlan().plan().getStage(stageId).output()
-        instanceof StageOutput.Shuffle shuffle)) {
+    if (!(plan.getStage(stageId).output() instanceof StageOutput.Shuffle shuffle)) {
       return PartitionSizes.NONE;
     }
     long[] partitionBytes = new long[shuffle.partitioning().partitionCount()];
     Arrays.fill(partitionBytes, world.partitionBytes * id.tasks().getTaskCount());
-    if (client.getPlan().skewedStageIds().contains(client.getPlan().getOriginalId(stageId))) {
+    if (client.getPlan().skewedStageIds().contains(originalStageId)) {
       partitionBytes[0] *= 200;
     }
     return PartitionSizes.summarize(partitionBytes);

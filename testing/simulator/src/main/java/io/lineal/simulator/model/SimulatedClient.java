@@ -148,7 +148,13 @@ public final class SimulatedClient {
     jobId = repliedId;
   }
 
-  void checkPublication(int stageId, long snapshotId, List<ProducedData> files) {
+  void checkPublication(int revisedStageId, long snapshotId, List<ProducedData> files) {
+    Violation.checkThat(
+        !files.isEmpty() && files.getFirst().getBatch().stage().stageId() == revisedStageId,
+        "P2: %s published stage %d without its files",
+        jobId,
+        revisedStageId);
+    int stageId = files.getFirst().getStageId();
     Violation.checkThat(
         finalStatus == null || isUnfinished(finalStatus),
         "P4: %s published stage %d after its end",
@@ -159,7 +165,7 @@ public final class SimulatedClient {
     }
     publishedFiles.put(stageId, files);
     Violation.checkThat(
-        publishedSnapshotIds.put(plan.getOriginalId(stageId), snapshotId) == null,
+        publishedSnapshotIds.put(stageId, snapshotId) == null,
         "P2: %s published stage %d twice",
         jobId,
         stageId);
@@ -212,16 +218,17 @@ public final class SimulatedClient {
     world.countEvent(Counter.SUCCEEDED_JOB);
     List<Integer> originalIds =
         job.status().stages().stream()
-            .map(stage -> plan.getOriginalId(stage.id()))
+            .map(stage -> SimulatedPlan.getOriginalId(stage.description()))
             .sorted()
             .toList();
     Violation.checkThat(
         originalIds.equals(plan.plan().stages().stream().map(StagePlan::id).toList()),
-        "P4: %s succeeded with the stages %s, not with each stage or its fallback once",
+        "P4: %s succeeded with the stages %s, not with each stage or its replacement once",
         jobId,
         originalIds);
     for (StageStatus stageStatus : job.status().stages()) {
-      StagePlan stage = plan.plan().getStage(stageStatus.id());
+      StagePlan stage =
+          plan.plan().getStage(SimulatedPlan.getOriginalId(stageStatus.description()));
       if (stage.output() instanceof StageOutput.Result) {
         // A restored log can name a result that has expired, which its reader is then told.
         if (!world.commitFaults.hasStaleLog()
@@ -234,7 +241,7 @@ public final class SimulatedClient {
         }
       } else if (stage.output() instanceof StageOutput.TableWrite) {
         Violation.checkThat(
-            publishedSnapshotIds.containsKey(plan.getOriginalId(stage.id())),
+            publishedSnapshotIds.containsKey(stage.id()),
             "P4: %s succeeded without stage %d",
             jobId,
             stage.id());

@@ -13,6 +13,7 @@ import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.check.InvariantChecker;
 import io.lineal.simulator.check.Violation;
 import io.lineal.simulator.engine.PausableExecutor;
+import io.lineal.simulator.plan.RandomRevisions;
 import io.lineal.storage.log.FencedException;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.LogPayload;
@@ -32,6 +33,7 @@ public final class SimulatedCoordinator {
   private static final long TICK_INTERVAL_MILLIS = 200;
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final double SNAPSHOT_PROBABILITY = 0.03;
+  private static final double REVISION_FAILURE_PROBABILITY = 0.1;
 
   final PausableExecutor process;
 
@@ -298,6 +300,7 @@ public final class SimulatedCoordinator {
           client.receiveEnd(announce.job());
         }
       }
+      case Command.RevisePlan revise -> planRevision(revise);
       case Command.CheckVolumes check -> checkVolumes(check);
       case Command.RunTransaction run ->
           runInBackground(
@@ -356,6 +359,26 @@ public final class SimulatedCoordinator {
             || world.workers.stream().anyMatch(worker -> worker.findSegment(id) != null),
         "Invariant 8: deleted the checkpoint of the needed segment %s, which no worker holds",
         id);
+  }
+
+  /** Some plannings fail for good, and others with the store. */
+  private void planRevision(Command.RevisePlan command) {
+    String jobId = command.job().jobId();
+    runInBackground(
+        () -> {
+          world.store.injectError(jobId);
+          return world.drawChance(REVISION_FAILURE_PROBABILITY)
+              ? new Event.RevisionFailed(
+                  jobId, command.requestId(), ErrorCode.INPUT_CHANGED, "injected")
+              : new Event.RevisionPlanned(
+                  jobId,
+                  command.requestId(),
+                  RandomRevisions.createRevision(command.request(), world.random),
+                  "");
+        },
+        () ->
+            new Event.RevisionFailed(
+                jobId, command.requestId(), ErrorCode.STORE_UNAVAILABLE, "injected"));
   }
 
   private void checkVolumes(Command.CheckVolumes command) {

@@ -6,6 +6,7 @@ import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.message.WorkerAddress;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.JobPlan;
 import io.lineal.shuffle.routing.PrefetchPart;
 import io.lineal.shuffle.routing.RelayRoutes;
 import io.lineal.shuffle.routing.SegmentList;
@@ -43,6 +44,7 @@ public final class SimulatedWorker {
   private final WorkerAddress address;
   private final int slotCount;
   private final Set<String> jobIds = new LinkedHashSet<>();
+  private final Map<String, JobPlan> plansByJobId = new HashMap<>();
   private final List<String> endedJobIds = new ArrayList<>();
   private final Map<Object, ProducedData> segments = new LinkedHashMap<>();
   private final Map<BatchId, SimulatedBatch> batches = new LinkedHashMap<>();
@@ -134,7 +136,10 @@ public final class SimulatedWorker {
   private void applyMessage(CoordinatorMessage message) {
     switch (message) {
       case CoordinatorMessage.Registered _, CoordinatorMessage.ReleaseStageAttempt _ -> {}
-      case CoordinatorMessage.StartJob start -> jobIds.add(start.jobId());
+      case CoordinatorMessage.StartJob start -> {
+        jobIds.add(start.jobId());
+        plansByJobId.put(start.jobId(), start.plan());
+      }
       case CoordinatorMessage.UpdateSegments update -> {
         checkJobStarted(update.stage());
         segmentLists.computeIfAbsent(update.stage(), _ -> new SegmentList()).applyUpdate(update);
@@ -474,5 +479,9 @@ public final class SimulatedWorker {
 
   private void dropPrefetches(Predicate<StageAttempt> filter) {
     Stream.of(prefetches, relayCaches, relayRoutes).forEach(map -> map.keySet().removeIf(filter));
+  }
+
+  JobPlan getPlan(String jobId) {
+    return Objects.requireNonNull(plansByJobId.get(jobId));
   }
 }

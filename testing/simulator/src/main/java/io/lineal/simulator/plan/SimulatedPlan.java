@@ -28,12 +28,12 @@ public record SimulatedPlan(
   /** Returns whether two executions of one task of the stage give different rows. */
   public boolean isRandom(int stageId) {
     return plan.getStage(stageId).determinism() != Determinism.DETERMINISTIC
-        || mislabelledStageIds.contains(getOriginalId(stageId));
+        || mislabelledStageIds.contains(stageId);
   }
 
-  /** A simulated fallback is a copy of the plan. Returns the id of the stage that it has copied. */
-  public int getOriginalId(int stageId) {
-    return (stageId - 1) % plan.stages().size() + 1;
+  /** A revision's stage is a copy, and its description names the stage of the first plan. */
+  public static int getOriginalId(String stageDescription) {
+    return Integer.parseInt(stageDescription.substring(stageDescription.lastIndexOf(' ') + 1));
   }
 
   public JobSubmission createSubmission(

@@ -235,6 +235,7 @@ public final class TimedCluster {
   private void executeCommand(Command command) {
     switch (command) {
       case Command.SendMessage send -> sendMessage(send);
+      case Command.RevisePlan _ -> throw new IllegalStateException("No timed plan has size checks");
       case Command.CheckVolumes check ->
           leader.postEvent(new Event.VolumesChecked(JOB_ID, check.requestId()));
       case Command.RunTransaction run -> {

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A join input that is measured to be far larger than its estimate is shuffled after all. */
-class FallbackPlanTest {
+class PlanRevisionTest {
   /** Keeps every row, and is estimated to keep a two-hundredth. */
   private static final String UNDERESTIMATED =
       "(SELECT * FROM clicks WHERE url LIKE '%x%' AND url LIKE '%y%' AND url LIKE '%z%')";
@@ -57,7 +57,7 @@ class FallbackPlanTest {
   void shufflesAnOversizedBroadcast(String query) {
     JobStatus status = runJob("CREATE TABLE t AS " + query);
 
-    assertThat(countFallbacks(status)).isOne();
+    assertThat(countRevisions(status)).isOne();
     assertThat(status.rollbackCount()).isZero();
     assertThat(listBroadcasts(status)).allMatch(stage -> stage.rowCount() <= 500);
     assertThat(warehouse.readRows("TABLE t")).isNotEmpty().isEqualTo(warehouse.readRows(query));
@@ -70,7 +70,7 @@ class FallbackPlanTest {
       effect =
           "That input is broadcast. If it exceeds memory, every task reads and spills all of it. Give the smaller input a `BROADCAST` hint")
   @ExpectedToFail(
-      value = "Only the broadcasts of equi-joins have a fallback",
+      value = "Only the broadcasts of equi-joins are checked",
       withExceptions = AssertionError.class)
   void aRangeJoinBroadcastsItsSmallerInput() {
     JobStatus status =
@@ -85,7 +85,7 @@ class FallbackPlanTest {
   void keepsTheBroadcastOfASelectiveFilter() {
     JobStatus status = runJob(JOIN.replace("%z%", "%z9999%"));
 
-    assertThat(countFallbacks(status)).isZero();
+    assertThat(countRevisions(status)).isZero();
     assertThat(listBroadcasts(status)).singleElement().matches(stage -> stage.rowCount() == 11);
   }
 
@@ -94,7 +94,7 @@ class FallbackPlanTest {
     JobStatus status =
         runJob("INSERT INTO earlier SELECT rand() AS draw; COMMIT; INSERT INTO t " + JOIN);
 
-    assertThat(countFallbacks(status)).isOne();
+    assertThat(countRevisions(status)).isOne();
     assertThat(status.outputs()).hasSize(2);
     assertThat(warehouse.readRows("TABLE earlier")).hasSize(1);
     assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("99999");
@@ -112,7 +112,7 @@ class FallbackPlanTest {
             INSERT INTO t SELECT d.* FROM drawn d JOIN %s b ON d.id = b.id"""
                 .formatted(JOIN, UNDERESTIMATED));
 
-    assertThat(countFallbacks(status)).isOne();
+    assertThat(countRevisions(status)).isOne();
     assertThat(listBroadcasts(status)).isEmpty();
     assertThat(warehouse.readRows("TABLE t"))
         .hasSize(99_999)
@@ -130,7 +130,7 @@ class FallbackPlanTest {
             INSERT INTO t SELECT d.* FROM drawn d JOIN %s b ON d.id = b.id"""
                 .formatted(UNDERESTIMATED));
 
-    assertThat(countFallbacks(status)).isZero();
+    assertThat(countRevisions(status)).isZero();
     assertThat(listBroadcasts(status)).isEmpty();
     assertThat(warehouse.readRows("TABLE t")).isEqualTo(warehouse.readRows("TABLE earlier"));
   }
@@ -141,8 +141,8 @@ class FallbackPlanTest {
         new JobRequest(sql, Map.of(), warehouse.getUri(), settings, Map.of(), List.of(), null));
   }
 
-  private static long countFallbacks(JobStatus status) {
-    return status.timeline().stream().filter(event -> event.kind().equals("FALLBACK")).count();
+  private static long countRevisions(JobStatus status) {
+    return status.timeline().stream().filter(event -> event.kind().equals("PLAN_REVISED")).count();
   }
 
   private static List<StageStatus> listBroadcasts(JobStatus status) {

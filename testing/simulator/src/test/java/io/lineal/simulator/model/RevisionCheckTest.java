@@ -9,8 +9,8 @@ import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage.RunBatch;
 import io.lineal.core.message.StageAttempt;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.FallbackPlan;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.plan.PlanCopier;
 import io.lineal.core.task.ExecutionId;
 import io.lineal.core.task.TaskRange;
 import io.lineal.scheduler.api.EndedJob;
@@ -21,28 +21,30 @@ import io.lineal.simulator.plan.SimulatedPlan;
 import io.lineal.simulator.plan.StageGraphBuilder;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Gives the checks what a faulty scheduler would. Stages 3 and 4 are the fallbacks of 1 and 2. */
-class FallbackCheckTest {
+/** Gives the checks what a faulty scheduler would. Stages 3 and 4 are the revisions of 1 and 2. */
+class RevisionCheckTest {
   private final SimulatedPlan plan = createPlan();
+  private final JobPlan revisedPlan =
+      plan.plan()
+          .withStages(PlanCopier.replaceStageIds(plan.plan().stages(), id -> id + 2), List.of());
 
   @Test
-  void randomStageAndItsFallbackMayNotBothBePublished() {
+  void randomStageAndItsRevisionMayNotBothBePublished() {
     ConsistencyChecker checker = new ConsistencyChecker(plan);
     checker.checkOutput(1, createOutput(1));
     checker.checkOutput(2, createOutput(2));
-    checker.checkOutput(4, createOutput(4));
+    checker.checkOutput(2, createOutput(4));
 
-    assertThatThrownBy(() -> checker.checkOutput(3, createOutput(3)))
+    assertThatThrownBy(() -> checker.checkOutput(1, createOutput(3)))
         .isInstanceOf(Violation.class)
-        .hasMessageContaining("two attempt tags of stage 3");
+        .hasMessageContaining("two attempt tags of stage 1");
   }
 
   @Test
-  void successNeedsEachStageOrItsFallbackOnce() {
+  void successNeedsEachStageOrItsRevisionOnce() {
     assertThatCode(() -> reportSuccess(1, 4)).doesNotThrowAnyException();
     assertThatThrownBy(() -> reportSuccess(1, 3))
         .isInstanceOf(Violation.class)
@@ -51,15 +53,9 @@ class FallbackCheckTest {
 
   private static SimulatedPlan createPlan() {
     StageGraphBuilder builder = new StageGraphBuilder(1);
-    JobPlan first = addStages(builder);
-    FallbackPlan fallback = new FallbackPlan(addStages(builder).stages().subList(2, 4), List.of());
-    return new SimulatedPlan(first.withFallback(fallback), Set.of(), Set.of());
-  }
-
-  private static JobPlan addStages(StageGraphBuilder builder) {
     builder.addStage(Determinism.RANDOM).setTaskCount(1);
     builder.addStage(Determinism.DETERMINISTIC).setTaskCount(1);
-    return builder.buildPlan().plan();
+    return builder.buildPlan();
   }
 
   /** The attempt tag of the output is {@code stageId}. */
@@ -68,11 +64,14 @@ class FallbackCheckTest {
         new BatchId(
             new StageAttempt("job", stageId, 1), new ExecutionId(1, stageId), new TaskRange(0, 1));
     RunBatch assignment = new RunBatch(batch, stageId, 0, List.of(), null, null, false);
-    return List.of(new ProducedData(assignment, List.of(), 0, plan.plan()));
+    return List.of(new ProducedData(assignment, List.of(), 0, revisedPlan));
   }
 
   private void reportSuccess(Integer... stageIds) {
-    List<?> stages = Stream.of(stageIds).map(id -> Map.of("id", id)).toList();
+    List<?> stages =
+        Stream.of(stageIds)
+            .map(id -> Map.of("id", id, "description", revisedPlan.getStage(id).description()))
+            .toList();
     JobStatus status =
         Serialization.JSON.convertValue(
             Map.of("job_id", "job", "state", "SUCCEEDED", "stages", stages, "outputs", List.of()),
