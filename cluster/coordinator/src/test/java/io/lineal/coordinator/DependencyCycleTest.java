@@ -240,6 +240,21 @@ class DependencyCycleTest {
   }
 
   @Test
+  void jobWithoutAnotherInputSendsNoRequestForTheCheck() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      List<String> uris = new CopyOnWriteArrayList<>();
+      FaultyStore store = fixture.cluster.createStore();
+      store.setRequestListener(uris::add);
+
+      assertThat(fixture.runRequest(store, fixture.createRequest("INSERT INTO a VALUES (7)", null))).isEqualTo("SUCCEEDED");
+
+      // Cleanup lists the job's announcements and removes their directory, whatever it has read.
+      assertThat(uris).anyMatch(uri -> uri.endsWith("/decision.json"));
+      assertThat(uris).filteredOn(uri -> uri.contains("/_lineal-committ")).hasSizeLessThanOrEqualTo(2);
+    }
+  }
+
+  @Test
   void requestsForUnchangedFilesDoNotGrowWithTheOverlappingCommits() throws Exception {
     try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
       List<String> fewUris = recordInputRequests(fixture, 1);

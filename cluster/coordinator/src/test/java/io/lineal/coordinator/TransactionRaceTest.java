@@ -281,9 +281,9 @@ class TransactionRaceTest {
       if (uri.endsWith("/record.json")) {
         Path path = Uris.convertToPath(uri);
         String json =
-            new String(JsonEnvelope.unwrapValue(2, Files.readAllBytes(path)), UTF_8)
+            new String(JsonEnvelope.unwrapValue(3, Files.readAllBytes(path)), UTF_8)
                 .replaceFirst(pattern, replacement);
-        Files.write(path, JsonEnvelope.wrapValue(2, json.getBytes(UTF_8)));
+        Files.write(path, JsonEnvelope.wrapValue(3, json.getBytes(UTF_8)));
       }
     }
   }
