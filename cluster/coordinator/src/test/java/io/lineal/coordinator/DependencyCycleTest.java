@@ -246,11 +246,14 @@ class DependencyCycleTest {
       FaultyStore store = fixture.cluster.createStore();
       store.setRequestListener(uris::add);
 
-      assertThat(fixture.runRequest(store, fixture.createRequest("INSERT INTO a VALUES (7)", null))).isEqualTo("SUCCEEDED");
+      assertThat(fixture.runRequest(store, fixture.createRequest("INSERT INTO a VALUES (7)", null)))
+          .isEqualTo("SUCCEEDED");
 
-      // Cleanup lists the job's announcements and removes their directory, whatever it has read.
-      assertThat(uris).anyMatch(uri -> uri.endsWith("/decision.json"));
-      assertThat(uris).filteredOn(uri -> uri.contains("/_lineal-committ")).hasSizeLessThanOrEqualTo(2);
+      // After the outcome, cleanup lists the job's announcements, whatever it has read.
+      assertThat(uris).anyMatch(uri -> uri.endsWith("/outcome.json"));
+      assertThat(uris).noneMatch(uri -> uri.contains("/_lineal-committed"));
+      assertThat(uris.stream().takeWhile(uri -> !uri.endsWith("/outcome.json")))
+          .noneMatch(uri -> uri.contains("/_lineal-committing"));
     }
   }
 
