@@ -55,7 +55,7 @@ import java.util.stream.Stream;
  */
 final class PlanRunner {
   /** The rows of a query, and each stage's fingerprints and row counts by task. */
-  record Outcome(List<List<Object>> rows, List<List<Long>> fingerprints) {}
+  record Outcome(List<List<Object>> rows, List<List<Long>> fingerprints, boolean isRefuted) {}
 
   static final Functions FUNCTIONS = FunctionRegistry.create(List.of());
   static final Store STORE = Stores.create();
@@ -103,7 +103,8 @@ final class PlanRunner {
 
   static Outcome runPlan(JobPlan plan, long seed, long memoryBytes, Path spillDirectory) {
     PlanRunner runner = new PlanRunner(plan, seed, memoryBytes, spillDirectory);
-    return new Outcome(runner.rows, runner.runStages());
+    List<List<Long>> fingerprints = runner.runStages();
+    return new Outcome(runner.rows, fingerprints, runner.attemptNumber != PlanNode.Speculation.OPTIMISTIC_ATTEMPT);
   }
 
   static List<List<Object>> runPlan(JobPlan plan, Path spillDirectory) {

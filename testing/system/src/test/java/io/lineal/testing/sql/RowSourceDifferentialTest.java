@@ -1,0 +1,134 @@
+package io.lineal.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeAll;
+import io.lineal.core.table.Catalog;
+import io.lineal.core.plan.Determinism;
+import io.lineal.planner.explain.Explainer;
+import java.util.HashMap;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.error.LinealException;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+
+/** Row sources and their selections give the rows and errors of the plan without them. */
+class RowSourceDifferentialTest {
+  private static final int FIRST_SEED = Integer.getInteger("lineal.first_seed", 0);
+  private static final int QUERY_COUNT = Integer.getInteger("lineal.query_count", 250);
+  private static final List<String> TABLES =
+      List.of("copies", "copies", "versions", "one_tie", "one_error");
+
+  @TempDir static Path directory;
+  @TempDir static Path spillDirectory;
+  private static Catalog catalog;
+
+  @BeforeAll
+  static void createTables() throws IOException {
+    try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
+      SourceQueryGenerator.STATEMENTS.forEach(warehouse::runJob);
+    }
+    catalog = PlanRunner.createCatalog(directory.resolve("warehouse"));
+  }
+
+  @Test
+  void matchesThePlanWithoutDeferral() {
+    Multiset<String> features = HashMultiset.create();
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
+      SourceQueryGenerator generator = new SourceQueryGenerator(new Random(seed), TABLES);
+      String plan = checkQuery(generator.generateQuery(), chooseSettings(generator), seed);
+      Stream.of("look up ties", "RowIdFilter", "ExceptionMerge", "RowLookup", "INVALID")
+          .filter(plan::contains)
+          .forEach(features::add);
+    }
+    assertThat(features.entrySet())
+        .hasSize(5)
+        .allMatch(feature -> feature.getCount() > QUERY_COUNT / 100);
+  }
+
+  @Test
+  void equalDuplicatesNeverRefuteASpeculation() {
+    int speculationCount = 0;
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT / 5; seed++) {
+      SourceQueryGenerator generator = new SourceQueryGenerator(new Random(seed), TABLES);
+      String sql =
+          "SELECT * FROM (%s) LEFT JOIN orders USING (visitor)"
+              .formatted(generator.generateSelection("SELECT * FROM copies WHERE id > 0"));
+      JobPlan plan = PlanRunner.planQuery(sql, catalog, chooseSettings(generator));
+      assertThat(PlanRunner.runPlan(plan, seed, 1L << 30, spillDirectory).isRefuted())
+          .as("seed %d: %s", seed, sql)
+          .isFalse();
+      speculationCount += Explainer.formatText(plan).contains("Speculation") ? 1 : 0;
+    }
+    assertThat(speculationCount).isGreaterThan(QUERY_COUNT / 50);
+  }
+
+  private static Map<String, String> chooseSettings(SourceQueryGenerator generator) {
+    return Map.of(
+        "scan.late_materialization",
+        generator.chooseText("exceptions", "exceptions", "always", "output"),
+        "join.broadcast_threshold",
+        generator.chooseText("0", "1k", "32m"),
+        "scan.tasks",
+        generator.chooseText("1", "4"),
+        "shuffle.partitions",
+        generator.chooseText("1", "3", "11"),
+        "distinct.speculation",
+        generator.chooseText("always", "auto", "never"));
+  }
+
+  /** Returns the text of the plan, followed by its result. */
+  private static String checkQuery(String sql, Map<String, String> settings, int seed) {
+    JobPlan plan = PlanRunner.planQuery(sql, catalog, settings);
+    String text = Explainer.formatText(plan);
+    String context = "seed %d, %s:%n%s%n%s".formatted(seed, settings, sql, text);
+    Map<String, String> eagerSettings = new HashMap<>(settings);
+    eagerSettings.put("scan.late_materialization", "never");
+    JobPlan eagerPlan = PlanRunner.planQuery(sql, catalog, eagerSettings);
+    List<String> expected = describeResult(() -> PlanRunner.runPlan(eagerPlan, spillDirectory));
+
+    List<PlanRunner.Outcome> outcomes = new ArrayList<>();
+    for (long memoryBytes : List.of(1L << 30, 20_000L)) {
+      List<String> actual =
+          describeResult(
+              () -> {
+                outcomes.add(
+                    PlanRunner.runPlan(plan, seed + memoryBytes, memoryBytes, spillDirectory));
+                return outcomes.getLast().rows();
+              });
+      assertThat(actual).as(context).isEqualTo(expected);
+    }
+    assertThat(describeResult(() -> PlanRunner.runPlanWithSplits(plan, seed, spillDirectory)))
+        .as(context)
+        .isEqualTo(expected);
+    // A recomputed task must repeat its output, whatever the order in which its rows arrive.
+    for (int i = 0; i < plan.stages().size() && !outcomes.isEmpty(); i++) {
+      if (plan.stages().get(i).effectiveDeterminism() == Determinism.DETERMINISTIC) {
+        assertThat(outcomes.getLast().fingerprints().get(i))
+            .as("stage %d of %s", i + 1, context)
+            .isEqualTo(outcomes.getFirst().fingerprints().get(i));
+      }
+    }
+    return text + expected;
+  }
+
+  /** Returns the sorted rows, whose text tells -0.0 from 0.0, or else the error code. */
+  private static List<String> describeResult(Supplier<List<List<Object>>> run) {
+    try {
+      return run.get().stream().map(String::valueOf).sorted().toList();
+    } catch (LinealException e) {
+      return List.of(e.getCode().name());
+    }
+  }
+}
