@@ -138,6 +138,12 @@ public sealed interface PlanNode {
    */
   record ReadToEnd(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
+  /** Appends consecutive row ids, so the input needs the same order in every run. */
+  record AssignRowIds(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
+
+  /** Sorts all rows of the same task of an {@link AssignRowIds} by their ids, the last column. */
+  record RestoreOrder(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
+
   /**
    * Like {@link RowLookup}, but each row of {@code rows} whose id is neither in the input nor in
    * {@code exceptionIds} is emitted too, with the values that the input has for the task's {@link
@@ -317,6 +323,8 @@ public sealed interface PlanNode {
       case RowLookup node -> List.of(node.input(), node.scan());
       case RowIdFilter node -> List.of(node.input(), node.rowIds());
       case ReadToEnd node -> List.of(node.input());
+      case AssignRowIds node -> List.of(node.input());
+      case RestoreOrder node -> List.of(node.input());
       case Window node -> List.of(node.input());
       case TopN node -> List.of(node.input());
       case DrawKey node -> List.of(node.input());

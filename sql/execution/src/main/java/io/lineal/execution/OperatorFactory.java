@@ -1,5 +1,7 @@
 package io.lineal.execution;
 
+import io.lineal.execution.lookup.AssignRowIdsOperator;
+import io.lineal.execution.lookup.RestoreOrderOperator;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
@@ -184,6 +186,8 @@ final class OperatorFactory {
               createOperator(node.rowIds()),
               node,
               transientColumns.getColumns(node).size() == node.outputTypes().size());
+      case PlanNode.AssignRowIds node -> new AssignRowIdsOperator(createInput(node));
+      case PlanNode.RestoreOrder node -> new RestoreOrderOperator(resources, createInput(node), node);
       case PlanNode.ReadToEnd node -> {
         completeReads.add(new ReadToEndOperator(createInput(node)));
         yield completeReads.getLast();

@@ -108,6 +108,8 @@ final class OperatorFormatter {
       case PlanNode.RowLookup node -> "RowLookup by $" + node.rowIdColumn();
       case PlanNode.RowIdFilter node ->
           "RowIdFilter " + (node.keepsListedRows() ? "keeps" : "drops") + " the listed rows";
+      case PlanNode.AssignRowIds _ -> "AssignRowIds";
+      case PlanNode.RestoreOrder _ -> "RestoreOrder by row id";
       case PlanNode.ReadToEnd _ -> "ReadToEnd";
       case PlanNode.ExceptionMerge node -> "ExceptionMerge by $" + node.rowIdColumn();
       case PlanNode.FirstRowMark node ->

@@ -72,8 +72,7 @@ public final class RowSource {
 
   private static boolean isRepeatable(LogicalNode node) {
     return switch (node) {
-      case Scan scan -> Plans.isParquet(scan.table());
-      case Filter _, Project _, Union _ -> !Plans.hasVolatileCall(node);
+      case Scan _, Filter _, Project _, Union _ -> !Plans.hasVolatileCall(node);
       default -> false;
     };
   }

@@ -118,6 +118,8 @@ record DeterminismAnalysis(SourceText source, ColumnRegistry registry, Functions
           PlanNode.RowLookup _,
           PlanNode.RowIdFilter _,
           PlanNode.ReadToEnd _,
+          PlanNode.AssignRowIds _,
+          PlanNode.RestoreOrder _,
           PlanNode.ExceptionMerge _,
           PlanNode.DefaultRow _,
           PlanNode.OncePerPartition _,

@@ -137,6 +137,14 @@ record Fragment(
         extended);
   }
 
+  /** Keeps or drops the rows whose id, the last column, is among {@code ids}. */
+  Fragment addRowIdFilter(Fragment ids, boolean keepsListedRows, int firstScanStageId) {
+    return withRoot(
+        new PlanNode.RowIdFilter(
+            root, ids.root, keepsListedRows, firstScanStageId, root.outputTypes()),
+        columns);
+  }
+
   Fragment addTraits(StageTraits added) {
     return new Fragment(root, columns, distribution, taskCount, traits.combine(added));
   }

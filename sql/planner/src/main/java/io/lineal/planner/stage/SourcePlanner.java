@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.logical.SourceUsage;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;

@@ -33,8 +33,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the reads of one {@link RowSource}. Row ids are valid only for the same files, divided
- * among the same number of tasks, so all reads share the pinned scans and one task count. They also
+ * Plans the reads of one {@link RowSource}, each with only the operators that its columns need. They
  * share the stages that compute the source's selections.
  */
 final class SourceReader {
@@ -82,19 +81,14 @@ final class SourceReader {
       @Nullable Fragment requestedIds,
       Map<SourceSelection, DroppedRows> overrides) {}
 
-  private record PinnedScan(TableScan scan, int index, Set<Integer> earlierFields) {}
-
   private final StageContext context;
   private final RowSource source;
   private final ColumnReference rowId;
   private final boolean hasCompleteRead;
   private final SpeculationMode speculationMode;
-  private final TaskCount taskCount = TaskCount.createForScan(0);
-  private final Map<Scan, PinnedScan> scans = new IdentityHashMap<>();
+  private final SourceScans scans;
+  private final TaskCount taskCount;
   private final Map<SourceSelection, DroppedRows> selections = new IdentityHashMap<>();
-
-  /** Adds the fields of the stage that is being planned to their scans' earlier fields. */
-  private final List<Runnable> pendingReads = new ArrayList<>();
 
   SourceReader(
       StageContext context,
@@ -106,18 +100,8 @@ final class SourceReader {
     this.hasCompleteRead = hasCompleteRead;
     this.speculationMode = hasCompleteRead ? speculationMode : SpeculationMode.NEVER;
     rowId = source.getRowId();
-    taskCount.raiseEstimate(context.sizing().countForInput(pinScans(source.getPlan(), List.of())));
-  }
-
-  /** Returns the byte count of the scans below {@code plan}, which is below {@code filters}. */
-  private double pinScans(LogicalNode plan, List<Expression> filters) {
-    if (plan instanceof Scan scan) {
-      TableScan pinned = ScanPlanner.pinScan(context, scan, filters);
-      scans.put(scan, new PinnedScan(pinned, scans.size(), new LinkedHashSet<>()));
-      return (double) pinned.splits().byteCount();
-    }
-    List<Expression> inputFilters = plan instanceof Filter filter ? filter.conjuncts() : List.of();
-    return plan.getInputs().stream().mapToDouble(input -> pinScans(input, inputFilters)).sum();
+    scans = new SourceScans(context, source);
+    taskCount = scans.getTaskCount();
   }
 
   RowSource getSource() {
@@ -153,10 +137,7 @@ final class SourceReader {
 
   /** Returns {@code rows}, a read that starts a stage. */
   Fragment finishScan(Fragment rows) {
-    if (scans.values().stream().allMatch(scan -> scan.earlierFields().isEmpty())) {
-      context.graph().addSourceBytes(rows.traits().inputBytes());
-    }
-    finishStage();
+    scans.finishStage();
     return rows.addStep("scan " + source.getName());
   }
 
@@ -198,12 +179,6 @@ final class SourceReader {
     return context.graph().shuffleByRowId(ids, rowId, taskCount, new Estimate(rowCount, Map.of()));
   }
 
-  /** Says that the reads so far are in earlier stages than all further ones. */
-  private void finishStage() {
-    pendingReads.forEach(Runnable::run);
-    pendingReads.clear();
-  }
-
   /**
    * Adds {@code columns} of {@code plan} to each row of {@code input}, which is in its scan's task.
    */
@@ -240,7 +215,7 @@ final class SourceReader {
       Fragment rows,
       List<Assignment> columns,
       Function<List<DataType>, PlanNode> createNode) {
-    finishStage();
+    scans.finishStage();
     List<ColumnReference> aliases = Lists.map(rows.columns(), context.registry()::createAlias);
     Map<ColumnReference, ColumnReference> mapping = Lists.zipToMap(rows.columns(), aliases);
     List<ColumnReference> layout = Lists.concat(input.columns(), aliases);
@@ -272,14 +247,15 @@ final class SourceReader {
       return planner.planFrequentKeys(
           rows, sample -> sample.addProject(aliases), 1, size, listedKeys);
     }
-    List<TableScan> tables =
-        Lists.map(RowSource.listScans(source.getPlan()), scan -> getScan(scan).scan());
-    Pass pass = new Pass(Purpose.SAMPLE, planner.createTaskCount(tables), null, Map.of());
+    List<TableScan> tables = scans.listTableScans();
+    // A stored copy has no files to choose from.
+    TaskCount sampleTasks = source.isStored() ? taskCount : planner.createTaskCount(tables);
+    Pass pass = new Pass(Purpose.SAMPLE, sampleTasks, null, Map.of());
     Fragment rows = readNode(source.getPlan(), keys, pass).addStep("sample " + source.getName());
     return planner.planFrequentKeys(
         rows,
         sample -> sample.addProject(aliases),
-        planner.findSampledShare(tables),
+        source.isStored() ? 1 : planner.findSampledShare(tables),
         size,
         listedKeys);
   }
@@ -302,13 +278,17 @@ final class SourceReader {
   private Fragment readNode(LogicalNode plan, Collection<ColumnReference> requested, Pass pass) {
     List<ColumnReference> columns =
         Lists.filter(Lists.removeDuplicates(requested), column -> !column.equals(rowId));
+    if (scans.isLeaf(plan)) {
+      return pass.purpose() == Purpose.SAMPLE
+          ? scans.readSample(plan, columns, pass.taskCount())
+          : scans.readLeaf(plan, columns, pass.purpose() == Purpose.LOOKUP, pass.requestedIds());
+    }
     SourceSelection selection = source.findSelection(plan);
     if (selection != null) {
       return readProjection(
           selection.outputs(), columns, pass, used -> readSelected(plan, selection, used, pass));
     }
     return switch (plan) {
-      case Scan scan -> readScan(scan, columns, pass);
       case Filter filter when pass.purpose() == Purpose.LOOKUP ->
           readNode(filter.input(), columns, pass);
       case Filter filter ->
@@ -406,7 +386,7 @@ final class SourceReader {
     }
     List<ColumnReference> used =
         Lists.append(Lists.filter(columns, column -> !column.equals(rowId)), rowId);
-    return filterByIds(rows.selectColumns(used), ids, false, dropped.keyStageId());
+    return rows.selectColumns(used).addRowIdFilter(ids, false, dropped.keyStageId());
   }
 
   private DroppedRows planSelection(LogicalNode node, SourceSelection selection) {
@@ -420,72 +400,5 @@ final class SourceReader {
       selections.put(selection, dropped);
     }
     return dropped;
-  }
-
-  private static Fragment filterByIds(
-      Fragment rows, Fragment ids, boolean keepsListedRows, int keyStageId) {
-    return rows.withRoot(
-        new PlanNode.RowIdFilter(
-            rows.root(), ids.root(), keepsListedRows, keyStageId, rows.root().outputTypes()),
-        rows.columns());
-  }
-
-  private Fragment readScan(Scan scan, List<ColumnReference> requested, Pass pass) {
-    PinnedScan pinned = getScan(scan);
-    List<Integer> indexes = Lists.findIndexes(scan.columns(), requested::contains);
-    List<Integer> fields = Lists.select(scan.fields(), indexes);
-    List<ColumnReference> columns = Lists.select(scan.columns(), indexes);
-    List<ColumnReference> layout = Lists.append(columns, rowId);
-    Estimate table = context.estimateSize(scan);
-    StageTraits traits =
-        new StageTraits(
-            List.of(),
-            List.of(),
-            List.of(),
-            table.rowCount() * table.getRowWidth(columns),
-            table.rowCount());
-    if (pass.purpose() == Purpose.SAMPLE) {
-      return new FrequentKeyPlanner(context)
-          .readSample(pinned.scan().withColumns(fields), columns, table, pass.taskCount())
-          .addColumns(List.of(new Assignment(rowId, Expressions.createNull(rowId.type()))));
-    }
-    TableScan read = pinned.scan().withRowIds(fields, List.copyOf(pinned.earlierFields()));
-    pendingReads.add(() -> pinned.earlierFields().addAll(fields));
-    Fragment rows =
-        new Fragment(
-            new PlanNode.Scan(
-                pass.purpose() == Purpose.LOOKUP ? read.skipDeletes() : read,
-                Fragment.getTypes(layout)),
-            layout,
-            Distribution.ARBITRARY,
-            taskCount,
-            traits);
-    return restrictIds(rows, pinned.index(), pass.requestedIds());
-  }
-
-  /** Gives the rows of a scan their ids in the source, and keeps only {@code requestedIds}. */
-  private Fragment restrictIds(Fragment scanned, int scanIndex, @Nullable Fragment requestedIds) {
-    Expression offset = Expressions.createBigint(RowIds.getScanOffset(scanIndex));
-    Fragment rows =
-        scanIndex == 0
-            ? scanned
-            : scanned.addProject(
-                Lists.append(
-                    Assignment.createIdentities(
-                        scanned.columns().subList(0, scanned.columns().size() - 1)),
-                    new Assignment(
-                        rowId, Expressions.createCall("|", rowId.type(), rowId, offset))));
-    if (requestedIds == null) {
-      return rows;
-    }
-    Expression mask = Expressions.createBigint(scans.size() == 1 ? 0 : RowIds.SCAN_MASK);
-    Expression isInScan =
-        Expressions.createPredicate(
-            "=", Expressions.createCall("&", rowId.type(), rowId, mask), offset);
-    return filterByIds(rows, requestedIds.addFilter(isInScan), true, 0);
-  }
-
-  private PinnedScan getScan(Scan scan) {
-    return Objects.requireNonNull(scans.get(scan));
   }
 }

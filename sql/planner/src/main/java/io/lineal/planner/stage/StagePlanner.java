@@ -1,5 +1,7 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.logical.SourceUsage;
+import io.lineal.planner.logical.SourceUsage;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -107,7 +109,7 @@ public final class StagePlanner {
     List<LogicalNode> roots = Lists.map(outputs, QueryOutput::plan);
     Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan))
         .forEach(plan -> sharedKeys.collectKeys(plan, createContext()));
-    SourceUsage.analyzeOutputs(outputs, estimator)
+    SourceUsage.analyzeOutputs(outputs, read -> estimator.estimateSize(read).getRowWidth(read.columns()))
         .forEach(
             (rows, usage) ->
                 sources.put(

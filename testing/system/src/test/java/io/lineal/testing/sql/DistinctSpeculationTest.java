@@ -254,26 +254,12 @@ class DistinctSpeculationTest {
 
   /** Commits equality deletes if {@code query} selects {@code url}, and else position deletes. */
   private void commitDeleteFile(String query, int deleteCount) throws SQLException {
-    boolean isEquality = query.endsWith("url");
-    Path file = directory.resolve("deletes.parquet");
-    try (ReferenceDatabase database = new ReferenceDatabase()) {
-      database.execute(
-          "COPY (%s) TO '%s' (FIELD_IDS {%s})"
-              .formatted(
-                  query, file, isEquality ? "url: 4" : "file_path: 2147483546, pos: 2147483545"));
+    ForeignDeletes deletes = new ForeignDeletes(warehouse, "clicks", directory.resolve("deletes.parquet"));
+    if (query.endsWith("url")) {
+      deletes.deleteValues(query, "url", deleteCount);
+    } else {
+      deletes.deletePositions(query, deleteCount);
     }
-    String uri = Uris.convertToUri(file);
-    FileMetadata.Builder deletes =
-        FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
-            .withPath(uri)
-            .withFileSizeInBytes(file.toFile().length())
-            .withRecordCount(deleteCount);
-    DeleteFile deleteFile =
-        (isEquality ? deletes.ofEqualityDeletes(4) : deletes.ofPositionDeletes()).build();
-    FileStore store = new FileStore(new StoreMetrics());
-    TableResolver resolver = new TableResolver(store, Map.of(), warehouse.getUri());
-    new ForeignMaintenance(store, resolver.getCatalog("clicks"), "clicks", warehouse.getUri())
-        .commitSnapshot(table -> table.newRowDelta().addDeletes(deleteFile).apply());
   }
 
   private void addCopies(String condition, String url) {

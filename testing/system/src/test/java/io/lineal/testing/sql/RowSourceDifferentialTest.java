@@ -2,6 +2,7 @@ package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.SQLException;
 import java.io.IOException;
 import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeAll;
@@ -28,32 +29,44 @@ class RowSourceDifferentialTest {
   private static final int FIRST_SEED = Integer.getInteger("lineal.first_seed", 0);
   private static final int QUERY_COUNT = Integer.getInteger("lineal.query_count", 250);
   private static final List<String> TABLES =
-      List.of("copies", "copies", "versions", "one_tie", "one_error");
+      List.of("copies", "copies", "versions", "one_tie", "one_error", "json_versions", "changed");
 
   @TempDir static Path directory;
   @TempDir static Path spillDirectory;
   private static Catalog catalog;
 
   @BeforeAll
-  static void createTables() throws IOException {
+  static void createTables() throws IOException, SQLException {
     try (LinealWarehouse warehouse = new LinealWarehouse(directory)) {
       SourceQueryGenerator.STATEMENTS.forEach(warehouse::runJob);
+      new ForeignDeletes(warehouse, "changed", directory.resolve("deletes.parquet"))
+          .deleteValues("SELECT '' AS url", "url", 1);
+      warehouse.runJob(
+          "INSERT OVERWRITE DIRECTORY '%s' USING json SELECT * FROM versions"
+              .formatted(directory.resolve("json")));
     }
     catalog = PlanRunner.createCatalog(directory.resolve("warehouse"));
   }
 
   @Test
   void matchesThePlanWithoutDeferral() {
+    String jsonView =
+        """
+        CREATE TEMPORARY VIEW json_versions (id INT, visitor STRING, ts INT, url STRING, cost DOUBLE,
+          context STRUCT<agent: STRING, tags: ARRAY<STRING>>, amount STRING)
+        USING json OPTIONS (path '%s');
+        """
+            .formatted(directory.resolve("json"));
     Multiset<String> features = HashMultiset.create();
     for (int seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
       SourceQueryGenerator generator = new SourceQueryGenerator(new Random(seed), TABLES);
-      String plan = checkQuery(generator.generateQuery(), chooseSettings(generator), seed);
-      Stream.of("look up ties", "RowIdFilter", "ExceptionMerge", "RowLookup", "INVALID")
+      String plan = checkQuery(jsonView + generator.generateQuery(), chooseSettings(generator), seed);
+      Stream.of("look up ties", "RowIdFilter", "ExceptionMerge", "RowLookup", "RestoreOrder", "INVALID")
           .filter(plan::contains)
           .forEach(features::add);
     }
     assertThat(features.entrySet())
-        .hasSize(5)
+        .hasSize(6)
         .allMatch(feature -> feature.getCount() > QUERY_COUNT / 100);
   }
 

@@ -32,6 +32,7 @@ final class SourceQueryGenerator {
           "CREATE TABLE versions AS " + ROWS.formatted("row_index", "row_index", -1),
           "CREATE TABLE one_tie AS " + ROWS.formatted("if(row_index % 97 = 0, -i, i)", "0", -1),
           "CREATE TABLE one_error AS " + ROWS.formatted("i", "row_index", 300),
+          "CREATE TABLE changed AS TABLE versions",
           """
           CREATE TABLE orders AS
           SELECT id AS order_id, if(id > 2, 'v' || pmod(hash(id), 200), NULL) AS visitor, id % 3 AS order_ts

@@ -1,8 +1,6 @@
-package io.lineal.planner.stage;
+package io.lineal.planner.logical;
 
-import io.lineal.planner.logical.JoinKind;
-import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode;
+import java.util.function.ToDoubleFunction;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Exceptions;
 import io.lineal.planner.logical.LogicalNode.Explode;
@@ -15,11 +13,6 @@ import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.SourceRead;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Union;
-import io.lineal.planner.logical.Plans;
-import io.lineal.planner.logical.QueryOutput;
-import io.lineal.planner.logical.RowSource;
-import io.lineal.planner.logical.SharedPlan;
-import io.lineal.planner.statistics.Estimator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * one of them, the checking read, also evaluates the columns that can fail, and verifies what the
  * source's selections have speculated.
  */
-final class SourceUsage {
+public final class SourceUsage {
   /**
    * Where a read is in the plan.
    *
@@ -55,15 +48,15 @@ final class SourceUsage {
   private boolean reshufflesExceptions;
   private @Nullable SourceRead completeRead;
 
-  static Map<RowSource, SourceUsage> analyzeOutputs(
-      List<QueryOutput> outputs, Estimator estimator) {
+  public static Map<RowSource, SourceUsage> analyzeOutputs(
+      List<QueryOutput> outputs, ToDoubleFunction<SourceRead> estimateWidth) {
     Map<RowSource, SourceUsage> usages = new LinkedHashMap<>();
     Set<Visit> visits = new HashSet<>();
     outputs.forEach(
         output ->
             visitNode(
                 output.plan(), new Position(output.commitGroup(), false, false), usages, visits));
-    usages.forEach((source, usage) -> usage.chooseCompleteRead(source, estimator));
+    usages.forEach((source, usage) -> usage.chooseCompleteRead(source, estimateWidth));
     return usages;
   }
 
@@ -106,7 +99,7 @@ final class SourceUsage {
   }
 
   /** Prefers the read with the widest columns, since it decodes most of the checked ones anyway. */
-  private void chooseCompleteRead(RowSource source, Estimator estimator) {
+  private void chooseCompleteRead(RowSource source, ToDoubleFunction<SourceRead> estimateWidth) {
     Read first = getFirstRead();
     // Without deferral, the rows that the join prunes raise no error either.
     if (first.position().isPrunable() && !source.hasSelection() && plainReads.size() == 1) {
@@ -118,8 +111,7 @@ final class SourceUsage {
             .filter(read -> read.position().commitGroup() == first.position().commitGroup())
             .map(Read::node)
             .max(
-                Comparator.comparingDouble(
-                    read -> estimator.estimateSize(read).getRowWidth(read.columns())))
+                Comparator.comparingDouble(estimateWidth))
             .orElse(null);
   }
 
@@ -130,22 +122,22 @@ final class SourceUsage {
   }
 
   /** Returns whether the checking read sees all rows, before any commit that depends on one. */
-  boolean hasCompleteRead() {
+  public boolean hasCompleteRead() {
     return completeRead != null;
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal reads can be in different positions.
-  boolean isCheckingRead(SourceRead read) {
+  public boolean isCheckingRead(SourceRead read) {
     return read == (completeRead != null ? completeRead : getFirstRead().node());
   }
 
   /** Returns whether all rows reach their consumers through the source's {@link Exceptions}. */
-  boolean isOnlySparse() {
+  public boolean isOnlySparse() {
     return plainReads.isEmpty();
   }
 
   /** Returns whether the exceptions are in a shared plan, and so are shuffled before a lookup. */
-  boolean reshufflesExceptions() {
+  public boolean reshufflesExceptions() {
     return reshufflesExceptions;
   }
 }

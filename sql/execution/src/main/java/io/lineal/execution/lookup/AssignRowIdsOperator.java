@@ -1,0 +1,22 @@
+package io.lineal.execution.lookup;
+
+import java.util.Arrays;
+import io.lineal.core.column.LongColumn;
+import io.lineal.execution.runtime.Operator;
+import io.lineal.execution.runtime.PageSource;
+import io.lineal.core.table.RowIds;
+/** Evaluates a {@link PlanNode.AssignRowIds}. */
+public record AssignRowIdsOperator(Operator input) implements Operator {
+  @Override
+  public PageSource openTask(int taskIndex) {
+    long[] nextId = {RowIds.createId(taskIndex, 0)};
+    return input
+        .openTask(taskIndex)
+        .transformPages(
+            page -> {
+              long[] rowIds = new long[page.rowCount()];
+              Arrays.setAll(rowIds, _ -> nextId[0]++);
+              return page.appendColumns(new LongColumn(rowIds.length, rowIds, null));
+            });
+  }
+}

@@ -1,0 +1,194 @@
+package io.lineal.planner.stage;
+
+import java.util.ArrayList;
+import io.lineal.planner.logical.Assignment;
+import java.util.Collection;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.planner.statistics.Estimate;
+import io.lineal.core.plan.Expression;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.core.file.FileFormat;
+import io.lineal.planner.logical.LogicalNode.Filter;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.core.table.RowIds;
+import io.lineal.planner.logical.RowSource;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import java.util.Set;
+import io.lineal.core.table.TableScan;
+/**
+ * Plans the leaves of one {@link RowSource}. Row ids are valid only for the same files, divided among
+ * the same number of tasks, so all reads share the pinned scans and one task count. Text is parsed
+ * once: the leaf is then a stage output with the filtered and projected rows of each task.
+ */
+final class SourceScans {
+  /** {@code earlierFields} are those that the scans of earlier stages read. */
+  private record PinnedScan(TableScan scan, Set<Integer> earlierFields) {}
+
+  private final StageContext context;
+  private final RowSource source;
+  private final ColumnReference rowId;
+  private final TaskCount taskCount = TaskCount.createForScan(0);
+  private final Map<Scan, Integer> scanIndexes = new IdentityHashMap<>();
+  private final List<PinnedScan> scans = new ArrayList<>();
+  private final Map<LogicalNode, Fragment> copies = new IdentityHashMap<>();
+
+  /** Each adds the fields of a scan in the stage that is being planned to its earlier fields. */
+  private final List<Runnable> pendingReads = new ArrayList<>();
+
+  SourceScans(StageContext context, RowSource source) {
+    this.context = context;
+    this.source = source;
+    rowId = source.getRowId();
+    pinScans(source.getPlan(), List.of());
+    taskCount.raiseEstimate(
+        context
+            .sizing()
+            .countForInput(
+                listTableScans().stream().mapToDouble(scan -> scan.splits().byteCount()).sum()));
+  }
+
+  private void pinScans(LogicalNode plan, List<Expression> filters) {
+    if (plan instanceof Scan scan) {
+      scanIndexes.put(scan, scans.size());
+      scans.add(new PinnedScan(ScanPlanner.pinScan(context, scan, filters), new LinkedHashSet<>()));
+    }
+    List<Expression> inputFilters = plan instanceof Filter filter ? filter.conjuncts() : List.of();
+    plan.getInputs().forEach(input -> pinScans(input, inputFilters));
+  }
+
+  TaskCount getTaskCount() {
+    return taskCount;
+  }
+
+  List<TableScan> listTableScans() {
+    return Lists.map(scans, PinnedScan::scan);
+  }
+
+  /** Returns whether {@code plan} is a scan, or filters and projections of a text scan. */
+  boolean isLeaf(LogicalNode plan) {
+    return plan instanceof Scan || isTextPipeline(plan);
+  }
+
+  private boolean isTextPipeline(LogicalNode plan) {
+    return switch (plan) {
+      case Scan scan -> getScan(scan).scan().format() != FileFormat.PARQUET;
+      case Filter _, Project _ -> isTextPipeline(plan.getInputs().getFirst());
+      default -> false;
+    };
+  }
+
+  /** Says that the reads so far are in earlier stages than all further ones. */
+  void finishStage() {
+    pendingReads.forEach(Runnable::run);
+    pendingReads.clear();
+  }
+
+  /**
+   * Returns the {@code requested} columns of a leaf, followed by the row id.
+   *
+   * @param skipsDeletes whether the consumer asks only for rows that are not deleted
+   * @param requestedIds the only rows of the source that may be emitted; null for all
+   */
+  Fragment readLeaf(
+      LogicalNode leaf,
+      Collection<ColumnReference> requested,
+      boolean skipsDeletes,
+      @Nullable Fragment requestedIds) {
+    List<ColumnReference> columns = Lists.filter(leaf.getColumns(), requested::contains);
+    Fragment rows =
+        isTextPipeline(leaf) ? readCopy(leaf, columns) : readScan((Scan) leaf, columns, skipsDeletes);
+    int scanIndex = Objects.requireNonNull(scanIndexes.get(RowSource.listScans(leaf).getFirst()));
+    Expression offset = Expressions.createBigint(RowIds.getScanOffset(scanIndex));
+    if (scanIndex > 0) {
+      rows =
+          rows.addProject(
+              Lists.append(
+                  Assignment.createIdentities(columns),
+                  new Assignment(rowId, Expressions.createCall("|", rowId.type(), rowId, offset))));
+    }
+    if (requestedIds == null) {
+      return rows;
+    }
+    Expression mask = Expressions.createBigint(scans.size() == 1 ? 0 : RowIds.SCAN_MASK);
+    Expression isInScan =
+        Expressions.createPredicate(
+            "=", Expressions.createCall("&", rowId.type(), rowId, mask), offset);
+    return rows.addRowIdFilter(requestedIds.addFilter(isInScan), true, 0);
+  }
+
+  /** Like {@link #readLeaf}, but may read only some files, and then has no row ids. */
+  Fragment readSample(LogicalNode leaf, Collection<ColumnReference> requested, TaskCount sampleTasks) {
+    if (source.isStored()) {
+      return readLeaf(leaf, requested, false, null);
+    }
+    Scan scan = (Scan) leaf;
+    List<ColumnReference> columns = Lists.filter(scan.columns(), requested::contains);
+    return new FrequentKeyPlanner(context)
+        .readSample(
+            getScan(scan).scan().withColumns(getFields(scan, columns)),
+            columns,
+            context.estimateSize(scan),
+            sampleTasks)
+        .addColumns(List.of(new Assignment(rowId, Expressions.createNull(rowId.type()))));
+  }
+
+  private Fragment readScan(Scan scan, List<ColumnReference> columns, boolean skipsDeletes) {
+    PinnedScan pinned = getScan(scan);
+    List<Integer> fields = getFields(scan, columns);
+    TableScan read = pinned.scan().withRowIds(fields, List.copyOf(pinned.earlierFields()));
+    pendingReads.add(() -> pinned.earlierFields().addAll(fields));
+    List<ColumnReference> layout = Lists.append(columns, rowId);
+    StageTraits traits = createTraits(scan, columns);
+    if (!read.isLookup()) {
+      context.graph().addSourceBytes(traits.inputBytes());
+    }
+    return new Fragment(
+        new PlanNode.Scan(skipsDeletes ? read.skipDeletes() : read, Fragment.getTypes(layout)),
+        layout,
+        Distribution.ARBITRARY,
+        taskCount,
+        traits);
+  }
+
+  private Fragment readCopy(LogicalNode pipeline, List<ColumnReference> columns) {
+    Fragment copy = copies.get(pipeline);
+    if (copy == null) {
+      Fragment parsed = context.planInput(pipeline, List.of());
+      taskCount.merge(parsed.taskCount());
+      List<ColumnReference> layout = Lists.append(parsed.columns(), rowId);
+      Fragment numbered =
+          parsed.withRoot(
+              new PlanNode.AssignRowIds(parsed.root(), Fragment.getTypes(layout)), layout);
+      copy = context.graph().shuffleRows(numbered, Partitioning.ByTask::new, taskCount, context.estimateSize(pipeline), "");
+      copies.put(pipeline, copy);
+    }
+    Fragment rows = copy.selectColumns(Lists.append(columns, rowId));
+    return rows.withRoot(
+            new PlanNode.RestoreOrder(rows.root(), rows.root().outputTypes()), rows.columns())
+        .withTraits(createTraits(pipeline, columns));
+  }
+
+  private StageTraits createTraits(LogicalNode leaf, List<ColumnReference> columns) {
+    Estimate size = context.estimateSize(leaf);
+    double byteCount = size.rowCount() * size.getRowWidth(columns);
+    return new StageTraits(List.of(), List.of(), List.of(), byteCount, size.rowCount());
+  }
+
+  private static List<Integer> getFields(Scan scan, List<ColumnReference> columns) {
+    return Lists.select(scan.fields(), Lists.map(columns, scan.columns()::indexOf));
+  }
+
+  private PinnedScan getScan(Scan scan) {
+    return scans.get(Objects.requireNonNull(scanIndexes.get(scan)));
+  }
+}
