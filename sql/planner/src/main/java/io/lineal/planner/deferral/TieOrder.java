@@ -1,5 +1,7 @@
 package io.lineal.planner.deferral;
 
+import io.lineal.planner.logical.Assignment;
+import java.util.function.Predicate;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.planner.logical.Aggregation;
@@ -95,14 +97,16 @@ final class TieOrder {
             tieColumns,
             column -> !compared.contains(column) && trace.sourceColumns().containsKey(column));
     if (canIdentifyRow || deferred.isEmpty()) {
+      Predicate<ColumnReference> isRead = column -> !deferred.contains(column);
       return createOperator(
-          input.plan(), Lists.filter(tieColumns, column -> !deferred.contains(column)));
+          input.plan(), Lists.filter(tieColumns, isRead), Lists.filter(original.getColumns(), isRead));
     }
     List<ColumnReference> values = Lists.map(deferred, context.registry()::createAlias);
     Map<ColumnReference, ColumnReference> replacements = Lists.zipToMap(deferred, values);
     return createOperator(
         joinTiedValues(input, compared, trace.findSourceColumns(deferred), values),
-        Lists.map(tieColumns, column -> replacements.getOrDefault(column, column)));
+        Lists.map(tieColumns, column -> replacements.getOrDefault(column, column)),
+Lists.map(original.getColumns(), column -> replacements.getOrDefault(column, column)));
   }
 
   private boolean isNarrow(ColumnReference column) {
@@ -167,9 +171,13 @@ final class TieOrder {
         JoinKind.LEFT, rows, tiedValues, Expressions.matchNullSafely(joinKeys, tiedKeys));
   }
 
-  private LogicalNode createOperator(LogicalNode input, List<ColumnReference> tieColumns) {
-    List<Ordering> extended =
-        Lists.concat(orderings, Lists.map(tieColumns, Ordering::createAscending));
+  private LogicalNode createOperator(
+      LogicalNode rows, List<ColumnReference> tieColumns, List<ColumnReference> allColumns) {
+    List<Assignment> signs =
+        Ordering.assignZeroSigns(allColumns, context.registry(), context.factory());
+    LogicalNode input = Plans.addColumns(rows, signs);
+    List<ColumnReference> keys = Lists.concat(tieColumns, Lists.map(signs, Assignment::column));
+    List<Ordering> extended = Lists.concat(orderings, Lists.map(keys, Ordering::createAscending));
     return node instanceof TopN top
         ? new TopN(input, partitionKeys, extended, top.limit(), top.rowNumber())
         : new Window(input, partitionKeys, extended, ((Window) node).functions());

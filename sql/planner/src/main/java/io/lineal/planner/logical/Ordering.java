@@ -1,5 +1,8 @@
 package io.lineal.planner.logical;
 
+import java.util.ArrayList;
+import io.lineal.core.type.DataType;
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import java.util.Comparator;
 import java.util.List;
@@ -28,6 +31,26 @@ public record Ordering(ColumnReference column, boolean descending, boolean nulls
                     registry.getName(column).equals(ColumnRegistry.ROW_KEY_NAME))
             .thenComparing(column -> column.type().getLayout()));
     return remaining;
+  }
+
+  /**
+   * Returns sort keys for the signs of the zeros in {@code columns}: '-0.0' precedes '0.0'. A sort
+   * compares those signs after all its keys, which is too late if the last key is a row id.
+   */
+  public static List<Assignment> assignZeroSigns(
+      List<ColumnReference> columns, ColumnRegistry registry, ExpressionFactory factory) {
+    List<Assignment> signs = new ArrayList<>();
+    for (ColumnReference column : columns) {
+      if (column.type().containsFloatingPoint()) {
+        Expression text = factory.createCast(column, DataType.STRING);
+        registry.assignColumn(
+            column.type().isFloatingPoint()
+                ? Expressions.createIf(factory.createCall("=", column, Expressions.createInt(0)), text)
+                : text,
+            signs);
+      }
+    }
+    return signs;
   }
 
   public Ordering mapColumn(UnaryOperator<ColumnReference> mapping) {

@@ -231,11 +231,8 @@ final class RankingPlanner {
       ColumnReference tieId,
       ColumnReference tieRank,
       List<Ordering> tieOrderings) {
-    // The row id must come last, so the signs of zeros need sort keys of their own: '-0.0' < '0.0'.
-    List<Assignment> signs = new ArrayList<>();
-    for (ColumnReference column : listFloatColumns()) {
-      context.registry().assignColumn(context.factory().createCast(column, DataType.STRING), signs);
-    }
+    List<Assignment> signs =
+        Ordering.assignZeroSigns(listFloatColumns(), context.registry(), context.factory());
     List<ColumnReference> values = Lists.removeDuplicates(Ordering.getColumns(tieOrderings));
     Fragment rows =
         reader
