@@ -1,7 +1,5 @@
 package io.lineal.execution;
 
-import io.lineal.execution.lookup.AssignRowIdsOperator;
-import io.lineal.execution.lookup.RestoreOrderOperator;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
@@ -16,10 +14,12 @@ import io.lineal.execution.join.BroadcastTables;
 import io.lineal.execution.join.JoinOperator;
 import io.lineal.execution.join.RowLookupOperator;
 import io.lineal.execution.join.ScanPruning;
+import io.lineal.execution.lookup.AssignRowIdsOperator;
 import io.lineal.execution.lookup.DefaultRowOperator;
 import io.lineal.execution.lookup.DuplicateCheckOperator;
 import io.lineal.execution.lookup.ExceptionMergeOperator;
 import io.lineal.execution.lookup.ReadToEndOperator;
+import io.lineal.execution.lookup.RestoreOrderOperator;
 import io.lineal.execution.lookup.RowIdFilterOperator;
 import io.lineal.execution.partial.BypassPolicy;
 import io.lineal.execution.partial.PartialOperator;
@@ -187,7 +187,8 @@ final class OperatorFactory {
               node,
               transientColumns.getColumns(node).size() == node.outputTypes().size());
       case PlanNode.AssignRowIds node -> new AssignRowIdsOperator(createInput(node));
-      case PlanNode.RestoreOrder node -> new RestoreOrderOperator(resources, createInput(node), node);
+      case PlanNode.RestoreOrder node ->
+          new RestoreOrderOperator(resources, createInput(node), node);
       case PlanNode.ReadToEnd node -> {
         completeReads.add(new ReadToEndOperator(createInput(node)));
         yield completeReads.getLast();

@@ -1,10 +1,11 @@
 package io.lineal.execution.lookup;
 
-import java.util.Arrays;
 import io.lineal.core.column.LongColumn;
+import io.lineal.core.table.RowIds;
 import io.lineal.execution.runtime.Operator;
 import io.lineal.execution.runtime.PageSource;
-import io.lineal.core.table.RowIds;
+import java.util.Arrays;
+
 /** Evaluates a {@link PlanNode.AssignRowIds}. */
 public record AssignRowIdsOperator(Operator input) implements Operator {
   @Override

@@ -1,18 +1,19 @@
 package io.lineal.execution.lookup;
 
+import io.lineal.core.column.Page;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
+import io.lineal.core.table.RowIds;
 import io.lineal.execution.runtime.BatchResources;
+import io.lineal.execution.runtime.Operator;
+import io.lineal.execution.runtime.PageSource;
 import io.lineal.execution.sort.ExternalSorter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.lineal.execution.runtime.Operator;
-import io.lineal.core.column.Page;
-import io.lineal.execution.runtime.PageSource;
-import io.lineal.core.plan.PlanNode;
-import io.lineal.core.table.RowIds;
-import io.lineal.core.plan.SortKey;
+
 /**
- * Evaluates a {@link PlanNode.RestoreOrder}. A shuffle usually keeps the order of one task's rows, so
- * this passes each page on that continues the ids, and sorts only from the first that does not.
+ * Evaluates a {@link PlanNode.RestoreOrder}. A shuffle usually keeps the order of one task's rows,
+ * so this passes each page on that continues the ids, and sorts only from the first that does not.
  */
 public final class RestoreOrderOperator implements Operator {
   private final Operator input;

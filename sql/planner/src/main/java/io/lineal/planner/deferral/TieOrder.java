@@ -1,10 +1,9 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.planner.logical.Assignment;
-import java.util.function.Predicate;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.planner.logical.Aggregation;
+import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
@@ -25,6 +24,7 @@ import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,14 +99,16 @@ final class TieOrder {
     if (canIdentifyRow || deferred.isEmpty()) {
       Predicate<ColumnReference> isRead = column -> !deferred.contains(column);
       return createOperator(
-          input.plan(), Lists.filter(tieColumns, isRead), Lists.filter(original.getColumns(), isRead));
+          input.plan(),
+          Lists.filter(tieColumns, isRead),
+          Lists.filter(original.getColumns(), isRead));
     }
     List<ColumnReference> values = Lists.map(deferred, context.registry()::createAlias);
     Map<ColumnReference, ColumnReference> replacements = Lists.zipToMap(deferred, values);
     return createOperator(
         joinTiedValues(input, compared, trace.findSourceColumns(deferred), values),
         Lists.map(tieColumns, column -> replacements.getOrDefault(column, column)),
-Lists.map(original.getColumns(), column -> replacements.getOrDefault(column, column)));
+        Lists.map(original.getColumns(), column -> replacements.getOrDefault(column, column)));
   }
 
   private boolean isNarrow(ColumnReference column) {

@@ -1,9 +1,9 @@
 package io.lineal.planner.logical;
 
-import java.util.ArrayList;
-import io.lineal.core.type.DataType;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.type.DataType;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -45,7 +45,8 @@ public record Ordering(ColumnReference column, boolean descending, boolean nulls
         Expression text = factory.createCast(column, DataType.STRING);
         registry.assignColumn(
             column.type().isFloatingPoint()
-                ? Expressions.createIf(factory.createCall("=", column, Expressions.createInt(0)), text)
+                ? Expressions.createIf(
+                    factory.createCall("=", column, Expressions.createInt(0)), text)
                 : text,
             signs);
       }

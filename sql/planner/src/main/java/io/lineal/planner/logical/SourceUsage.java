@@ -1,6 +1,5 @@
 package io.lineal.planner.logical;
 
-import java.util.function.ToDoubleFunction;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Exceptions;
 import io.lineal.planner.logical.LogicalNode.Explode;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,8 +110,7 @@ public final class SourceUsage {
             .filter(read -> !read.position().isLimited())
             .filter(read -> read.position().commitGroup() == first.position().commitGroup())
             .map(Read::node)
-            .max(
-                Comparator.comparingDouble(estimateWidth))
+            .max(Comparator.comparingDouble(estimateWidth))
             .orElse(null);
   }
 

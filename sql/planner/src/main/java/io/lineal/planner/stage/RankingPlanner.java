@@ -18,7 +18,6 @@ import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.SourceSelection;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.stage.SourceReader.DroppedRows;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 

@@ -1,6 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.SourceUsage;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -20,6 +19,7 @@ import io.lineal.planner.logical.LogicalNode.SourceRead;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.SourceSelection;
+import io.lineal.planner.logical.SourceUsage;
 import io.lineal.planner.stage.SourceReader.DroppedRows;
 import io.lineal.planner.stage.SourceReader.Purpose;
 import io.lineal.planner.statistics.Estimate;

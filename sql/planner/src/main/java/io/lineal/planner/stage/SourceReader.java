@@ -4,7 +4,6 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.settings.PlannerSettings.SpeculationMode;
-import io.lineal.core.table.RowIds;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Assignment;
@@ -24,17 +23,15 @@ import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the reads of one {@link RowSource}, each with only the operators that its columns need. They
- * share the stages that compute the source's selections.
+ * Plans the reads of one {@link RowSource}, each with only the operators that its columns need.
+ * They share the stages that compute the source's selections.
  */
 final class SourceReader {
   /** No statistics count duplicates, and a selection is chosen where they are likely to be few. */

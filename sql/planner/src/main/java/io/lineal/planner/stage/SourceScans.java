@@ -1,34 +1,35 @@
 package io.lineal.planner.stage;
 
-import java.util.ArrayList;
-import io.lineal.planner.logical.Assignment;
-import java.util.Collection;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.planner.statistics.Estimate;
-import io.lineal.core.plan.Expression;
-import io.lineal.planner.logical.Expressions;
 import io.lineal.core.file.FileFormat;
+import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Partitioning;
+import io.lineal.core.plan.PlanNode;
+import io.lineal.core.table.RowIds;
+import io.lineal.core.table.TableScan;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Project;
+import io.lineal.planner.logical.LogicalNode.Scan;
+import io.lineal.planner.logical.RowSource;
+import io.lineal.planner.statistics.Estimate;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.lineal.planner.logical.Lists;
-import io.lineal.planner.logical.LogicalNode;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.lineal.core.plan.Partitioning;
-import io.lineal.core.plan.PlanNode;
-import io.lineal.planner.logical.LogicalNode.Project;
-import io.lineal.core.table.RowIds;
-import io.lineal.planner.logical.RowSource;
-import io.lineal.planner.logical.LogicalNode.Scan;
 import java.util.Set;
-import io.lineal.core.table.TableScan;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Plans the leaves of one {@link RowSource}. Row ids are valid only for the same files, divided among
- * the same number of tasks, so all reads share the pinned scans and one task count. Text is parsed
- * once: the leaf is then a stage output with the filtered and projected rows of each task.
+ * Plans the leaves of one {@link RowSource}. Row ids are valid only for the same files, divided
+ * among the same number of tasks, so all reads share the pinned scans and one task count. Text is
+ * parsed once: the leaf is then a stage output with the filtered and projected rows of each task.
  */
 final class SourceScans {
   /** {@code earlierFields} are those that the scans of earlier stages read. */
@@ -106,7 +107,9 @@ final class SourceScans {
       @Nullable Fragment requestedIds) {
     List<ColumnReference> columns = Lists.filter(leaf.getColumns(), requested::contains);
     Fragment rows =
-        isTextPipeline(leaf) ? readCopy(leaf, columns) : readScan((Scan) leaf, columns, skipsDeletes);
+        isTextPipeline(leaf)
+            ? readCopy(leaf, columns)
+            : readScan((Scan) leaf, columns, skipsDeletes);
     int scanIndex = Objects.requireNonNull(scanIndexes.get(RowSource.listScans(leaf).getFirst()));
     Expression offset = Expressions.createBigint(RowIds.getScanOffset(scanIndex));
     if (scanIndex > 0) {
@@ -127,7 +130,8 @@ final class SourceScans {
   }
 
   /** Like {@link #readLeaf}, but may read only some files, and then has no row ids. */
-  Fragment readSample(LogicalNode leaf, Collection<ColumnReference> requested, TaskCount sampleTasks) {
+  Fragment readSample(
+      LogicalNode leaf, Collection<ColumnReference> requested, TaskCount sampleTasks) {
     if (source.isStored()) {
       return readLeaf(leaf, requested, false, null);
     }
@@ -169,7 +173,15 @@ final class SourceScans {
       Fragment numbered =
           parsed.withRoot(
               new PlanNode.AssignRowIds(parsed.root(), Fragment.getTypes(layout)), layout);
-      copy = context.graph().shuffleRows(numbered, Partitioning.ByTask::new, taskCount, context.estimateSize(pipeline), "");
+      copy =
+          context
+              .graph()
+              .shuffleRows(
+                  numbered,
+                  Partitioning.ByTask::new,
+                  taskCount,
+                  context.estimateSize(pipeline),
+                  "");
       copies.put(pipeline, copy);
     }
     Fragment rows = copy.selectColumns(Lists.append(columns, rowId));

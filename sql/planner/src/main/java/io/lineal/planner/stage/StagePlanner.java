@@ -1,7 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.SourceUsage;
-import io.lineal.planner.logical.SourceUsage;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -42,6 +40,7 @@ import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.logical.SourceUsage;
 import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
@@ -109,7 +108,8 @@ public final class StagePlanner {
     List<LogicalNode> roots = Lists.map(outputs, QueryOutput::plan);
     Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan))
         .forEach(plan -> sharedKeys.collectKeys(plan, createContext()));
-    SourceUsage.analyzeOutputs(outputs, read -> estimator.estimateSize(read).getRowWidth(read.columns()))
+    SourceUsage.analyzeOutputs(
+            outputs, read -> estimator.estimateSize(read).getRowWidth(read.columns()))
         .forEach(
             (rows, usage) ->
                 sources.put(

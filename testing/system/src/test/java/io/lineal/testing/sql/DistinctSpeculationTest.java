@@ -11,11 +11,6 @@ import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
-import io.lineal.storage.StoreMetrics;
-import io.lineal.storage.Uris;
-import io.lineal.storage.file.FileStore;
-import io.lineal.table.scan.TableResolver;
-import io.lineal.testing.faults.commit.ForeignMaintenance;
 import io.lineal.testing.tables.LinealWarehouse;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,9 +18,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -254,7 +246,8 @@ class DistinctSpeculationTest {
 
   /** Commits equality deletes if {@code query} selects {@code url}, and else position deletes. */
   private void commitDeleteFile(String query, int deleteCount) throws SQLException {
-    ForeignDeletes deletes = new ForeignDeletes(warehouse, "clicks", directory.resolve("deletes.parquet"));
+    ForeignDeletes deletes =
+        new ForeignDeletes(warehouse, "clicks", directory.resolve("deletes.parquet"));
     if (query.endsWith("url")) {
       deletes.deleteValues(query, "url", deleteCount);
     } else {

@@ -1,12 +1,13 @@
 package io.lineal.testing.sql;
 
-import org.apache.iceberg.FileMetadata;
+import io.lineal.storage.Uris;
 import io.lineal.testing.faults.commit.ForeignMaintenance;
 import io.lineal.testing.tables.LinealWarehouse;
-import org.apache.iceberg.PartitionSpec;
-import java.sql.SQLException;
 import java.nio.file.Path;
-import io.lineal.storage.Uris;
+import java.sql.SQLException;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+
 /** Commits delete files to an unpartitioned table, as another engine would. */
 record ForeignDeletes(LinealWarehouse warehouse, String table, Path file) {
   /** {@code query} is DuckDB's, and selects {@code file_path} and {@code pos}. */
@@ -33,7 +34,8 @@ record ForeignDeletes(LinealWarehouse warehouse, String table, Path file) {
   }
 
   private void commitFile(FileMetadata.Builder deletes) {
-    new ForeignMaintenance(PlanRunner.STORE, warehouse.openCatalog(table), table, warehouse.getUri())
+    new ForeignMaintenance(
+            PlanRunner.STORE, warehouse.openCatalog(table), table, warehouse.getUri())
         .commitSnapshot(target -> target.newRowDelta().addDeletes(deletes.build()).apply());
   }
 }

@@ -104,7 +104,8 @@ final class PlanRunner {
   static Outcome runPlan(JobPlan plan, long seed, long memoryBytes, Path spillDirectory) {
     PlanRunner runner = new PlanRunner(plan, seed, memoryBytes, spillDirectory);
     List<List<Long>> fingerprints = runner.runStages();
-    return new Outcome(runner.rows, fingerprints, runner.attemptNumber != PlanNode.Speculation.OPTIMISTIC_ATTEMPT);
+    return new Outcome(
+        runner.rows, fingerprints, runner.attemptNumber != PlanNode.Speculation.OPTIMISTIC_ATTEMPT);
   }
 
   static List<List<Object>> runPlan(JobPlan plan, Path spillDirectory) {

@@ -2,27 +2,27 @@ package io.lineal.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.SQLException;
-import java.io.IOException;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import io.lineal.core.table.Catalog;
-import io.lineal.core.plan.Determinism;
-import io.lineal.planner.explain.Explainer;
-import java.util.HashMap;
-import io.lineal.core.plan.JobPlan;
-import io.lineal.core.error.LinealException;
-import io.lineal.testing.tables.LinealWarehouse;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Determinism;
+import io.lineal.core.plan.JobPlan;
+import io.lineal.core.table.Catalog;
+import io.lineal.planner.explain.Explainer;
+import io.lineal.testing.tables.LinealWarehouse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Row sources and their selections give the rows and errors of the plan without them. */
 class RowSourceDifferentialTest {
@@ -60,8 +60,15 @@ class RowSourceDifferentialTest {
     Multiset<String> features = HashMultiset.create();
     for (int seed = FIRST_SEED; seed < FIRST_SEED + QUERY_COUNT; seed++) {
       SourceQueryGenerator generator = new SourceQueryGenerator(new Random(seed), TABLES);
-      String plan = checkQuery(jsonView + generator.generateQuery(), chooseSettings(generator), seed);
-      Stream.of("look up ties", "RowIdFilter", "ExceptionMerge", "RowLookup", "RestoreOrder", "INVALID")
+      String plan =
+          checkQuery(jsonView + generator.generateQuery(), chooseSettings(generator), seed);
+      Stream.of(
+              "look up ties",
+              "RowIdFilter",
+              "ExceptionMerge",
+              "RowLookup",
+              "RestoreOrder",
+              "INVALID")
           .filter(plan::contains)
           .forEach(features::add);
     }

@@ -3,6 +3,7 @@ package io.lineal.testing.sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+
 /**
  * Generates row sources of nested unions, computed columns, filters and deduplications, and a query
  * that passes their wide columns through. Each subquery has the columns of {@link #COLUMNS}.
@@ -25,7 +26,9 @@ final class SourceQueryGenerator {
       FROM (SELECT *, %1$s AS j FROM (SELECT id AS row_index, pmod(hash(id), 400) AS i FROM range(0, 600, 1, 3)))
       """;
 
-  /** The duplicates of {@code copies} are equal. All other tables have ties between unequal rows. */
+  /**
+   * The duplicates of {@code copies} are equal. All other tables have ties between unequal rows.
+   */
   static final List<String> STATEMENTS =
       List.of(
           "CREATE TABLE copies AS " + ROWS.formatted("i", "0", -1),
@@ -77,8 +80,7 @@ final class SourceQueryGenerator {
       case 2 ->
           "SELECT * EXCEPT (n) FROM (SELECT DISTINCT *, %s AS n FROM (%s))"
               .formatted(chooseText("length(url)", "string(cost)", "int(amount)"), input);
-      case 3 ->
-          "TABLE DATAFRAME($1 = query()((%s)), $2 = deduplicate($1)('id'))".formatted(input);
+      case 3 -> "TABLE DATAFRAME($1 = query()((%s)), $2 = deduplicate($1)('id'))".formatted(input);
       default ->
           "SELECT * FROM (%s) QUALIFY row_number() OVER (PARTITION BY %s ORDER BY %s) %s"
               .formatted(
@@ -98,7 +100,8 @@ final class SourceQueryGenerator {
       case 0, 1 -> "(%s) UNION ALL (%s)".formatted(input, generateSource(random.nextInt(depth)));
       case 2 ->
           "SELECT * FROM (%s) WHERE %s"
-              .formatted(input, chooseText("id % 3 > 0", "ts = 1", "url LIKE 'u%'", "amount <> 'bad'"));
+              .formatted(
+                  input, chooseText("id % 3 > 0", "ts = 1", "url LIKE 'u%'", "amount <> 'bad'"));
       case 3, 4 ->
           "SELECT id, visitor, ts, %s AS url, %s AS cost, context, %s AS amount FROM (%s)"
               .formatted(

@@ -41,11 +41,7 @@ class VariantPlanTest {
 
   /** The limits that a variant still exceeds. An entry that is no longer needed fails the test. */
   private static final Map<String, Set<Limit>> EXCEEDED_LIMITS =
-      Map.of(
-          "json_lines",
-          Set.of(Limit.SHUFFLE_BYTES, Limit.RANDOM_BYTES),
-          "merge",
-          Set.of(Limit.RANDOM_BYTES));
+      Map.of("merge", Set.of(Limit.RANDOM_BYTES));
 
   /** Relative to the input files. Shuffles on one machine are uncompressed. */
   private static final double MAX_SHUFFLE_RATIO = 1;
