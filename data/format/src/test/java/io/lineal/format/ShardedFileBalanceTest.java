@@ -65,17 +65,8 @@ class ShardedFileBalanceTest {
 
       @Override
       public ObjectLocation locateObject(String uri) {
-        return new ObjectLocation() {
-          @Override
-          public int getServerCount() {
-            return serverCount;
-          }
-
-          @Override
-          public int getServerIndex() {
-            return new SplittableRandom(uri.hashCode()).nextInt(serverCount);
-          }
-        };
+        return ObjectLocation.createForShard(
+            new SplittableRandom(uri.hashCode()).nextInt(serverCount), serverCount);
       }
     };
   }
