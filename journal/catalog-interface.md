@@ -6,7 +6,7 @@ A review of 0.4.1 counted 50 tests for a REST catalog in 29 files. Three interfa
 
 ## Decision
 
-`CatalogClient` is the catalog, `CatalogTable` its handle of one table, and `CatalogRegistry` opens both. Each former cast became a capability, or a method whose default suits a catalog that swaps a metadata pointer. A test's in-memory catalog implements 4 methods of the table and 10 of the client, and runs transactions, `DELETE`, `ALTER`, expiry and `DROP`.
+`CatalogClient` is the catalog, `CatalogTable` its handle of one table, and `CatalogRegistry` opens both. Each former cast became a capability, or a method whose default suits a catalog that swaps a metadata pointer. A test's in-memory catalog implements 5 methods of the table and 10 of the client, and runs transactions, `DELETE`, `ALTER`, expiry and `DROP`.
 
 | Option | Result |
 | --- | --- |
@@ -19,7 +19,7 @@ A service's table address keeps the form `CATALOG/namespaces/NAMESPACE/tables/NA
 
 A wrong guess: moving `SnapshotWriter` up to `commit` seemed to end the cycle with `conflict`. But read validation stages a trial snapshot, and staging checked conflicts, so they called each other. The writer's callers now check first. Exports needed snapshot expiry, so that became a package below them.
 
-The gain is in structure, not size: `table` has about as many lines as before.
+The gain is in structure, not size: `table` has several hundred lines more, mostly interface comments and providers.
 
 ## Iceberg's OAuth2 client
 

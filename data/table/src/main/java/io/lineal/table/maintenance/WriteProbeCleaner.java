@@ -17,9 +17,9 @@ import java.util.Set;
 
 /**
  * Deletes the write probes that a killed coordinator has left. A probe is a temporary file that
- * tests at submit whether a directory is writable. {@link JobCleaner} handles those in a directory
- * table; this class handles external data directories, the locations that a catalog service has
- * chosen, and the parents of new tables.
+ * tests whether a coordinator can write to a directory. {@link JobCleaner} handles those in a
+ * directory table; this class handles external data directories, the locations that a catalog
+ * service has chosen, and the parents of new tables.
  */
 final class WriteProbeCleaner {
   private WriteProbeCleaner() {}
