@@ -17,6 +17,7 @@ and it kept uploading them. Checkpoints were deleted only at a job's end. Health
 ## What went wrong
 
 - The simulator's new invariant failed in the default schedules: a repeated report of an upload revived a checkpoint whose deletion was under way. Such a report is now ignored, and a deleted random checkpoint is never written again.
+- Ten of 50,000 schedules with a capacity then hung: an isolated job waited for the copy of a segment that could no longer get one. Such a segment no longer counts as uncopied.
 - MinIO was expected to answer 507. A disk that fills during a PUT gave `IncompleteBody`, a 500 that names the cause, or a reset, and the first real runs stalled. Seven such responses to one request now count as a full store.
   A broken proxy could imitate that, so random copies go only after 30 s in which no write has succeeded.
 - MinIO moves deleted objects to a trash directory, which held 73 MiB for over a minute. The runs below emptied it every 0.1 s. Without that, a job on a store with a tenth to spare still succeeded, in 49 s instead of 12.

@@ -54,6 +54,13 @@ class RandomScheduleTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {6_000_010_253L, 6_000_012_283L, 6_000_014_306L, 6_000_014_620L})
+  void anIsolatedJobDoesNotWaitForACheckpointThatWasGivenUp(long seed) {
+    assertThat(ScheduleSummary.runSchedules(seed, 1, 1, RemovedProtection.NONE, true).getFailures())
+        .isEmpty();
+  }
+
   @Test
   void theWaitAfterASilentDeathIsNoStall() {
     assertThat(

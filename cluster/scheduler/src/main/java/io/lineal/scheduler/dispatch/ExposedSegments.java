@@ -18,6 +18,7 @@ record ExposedSegments(RunningJobs jobs, ReplicaMap replicas) {
               StageRuntime run = jobs.getHeldRun(id);
               return !run.job.equals(job)
                   && run.needsCopies()
+                  && run.replication.expectsCopy(id)
                   && !run.getHeldSegment(id).checkpointed();
             })
         .count();

@@ -36,6 +36,11 @@ public final class StageReplication {
   /** The sum of the peers' share over the segments so far, less those that went to peers. */
   public double peerCredit;
 
+  /** Returns false for a segment whose copy nothing should wait for. */
+  public boolean expectsCopy(BatchId segment) {
+    return !isObsolete() && !abandoned && !deletedCheckpoints.contains(segment);
+  }
+
   public boolean isObsolete() {
     return obsoleteSinceMillis != null;
   }

@@ -208,10 +208,10 @@ public final class CheckpointDeletions {
    */
   private List<Segment> dropCheckpoints(StageRuntime run, List<Segment> segments) {
     List<Segment> dropped = segments.stream().filter(Segment::checkpointed).toList();
-    dropped.forEach(segment -> reports.dropCheckpoint(run, segment));
     List<Segment> deleted =
         run.stage.isDeterministic() || run.replication.isObsolete() ? segments : dropped;
     deleted.forEach(segment -> run.replication.deletedCheckpoints.add(segment.id()));
+    dropped.forEach(segment -> reports.dropCheckpoint(run, segment));
     return deleted;
   }
 

@@ -301,8 +301,7 @@ public final class StageReplicas {
     for (RegisteredWorker holder : segmentHolders) {
       Set<BatchId> ids = map.getWorker(holder).uncopiedSegments;
       if (segment.checkpointed()
-          || run.replication.isObsolete()
-          || run.replication.abandoned
+          || !run.replication.expectsCopy(segment.id())
           || (peersAllowed
               && segmentHolders.stream()
                   .anyMatch(peer -> !peer.equals(holder) && peer.isServing()))) {
