@@ -1,5 +1,6 @@
 package io.lineal.execution;
 
+import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.output.PrefixClustering;
@@ -99,11 +100,14 @@ final class TransientColumns {
   private static boolean streamsProbeRows(PlanNode.Join join) {
     return join.build() instanceof PlanNode.BroadcastRead
         && join.nearest() == null
-        && join.residual() == null;
+        && (join.residual() == null || join.type() == JoinType.PROBE_ANTI);
   }
 
   private static Set<Integer> findProbeColumns(PlanNode.Join join, Set<Integer> outputColumns) {
     Set<Integer> columns = getAllColumns(join.probe());
+    if (join.residual() != null) {
+      removeRetainedColumns(join.residual(), columns);
+    }
     for (int i = 0; i < join.outputColumns().size(); i++) {
       if (!outputColumns.contains(i)) {
         columns.remove(join.outputColumns().get(i));

@@ -32,7 +32,16 @@ public final class SharedPlan {
       boolean insertsRows,
       boolean removesRows,
       List<ColumnReference> updatedColumns,
-      @Nullable ColumnReference address) {}
+      @Nullable ColumnReference address,
+      @Nullable Clauses clauses) {}
+
+  /**
+   * Describes the clauses of DELETE, UPDATE or MERGE.
+   *
+   * @param index the column with the index of the clause that accepts the row
+   * @param addsEveryRow whether each row of the plan has a clause that adds a row to the table
+   */
+  public record Clauses(ColumnReference index, boolean addsEveryRow) {}
 
   private final String name;
   private final @Nullable Mask mask;

@@ -52,6 +52,7 @@ public final class Optimizer {
     PlanRule shareScalars = plan -> sharing.shareAggregates(plan, node -> node.keys().isEmpty());
     PlanRule shareGroups = plan -> sharing.shareAggregates(plan, node -> !node.keys().isEmpty());
     return List.of(
+        new ClauseValues(registry)::rewriteOutputs,
         outputs -> SharedPlanInliner.inlinePlans(outputs, registry),
         CommonColumns::annotateScans,
         new ReaderFirstSimplification(

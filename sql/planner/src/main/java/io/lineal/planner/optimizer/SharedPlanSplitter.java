@@ -59,7 +59,9 @@ final class SharedPlanSplitter {
   Split splitPlan(SharedPlan shared, List<QueryOutput> outputs) {
     Map<SharedRead, Expression> filters =
         SharedFilters.findFilters(shared, Lists.map(outputs, QueryOutput::plan));
-    if (Set.copyOf(filters.values()).size() < 2) {
+    SharedPlan.Clauses clauses = shared.getWrite() == null ? null : shared.getWrite().clauses();
+    // If a statement adds all its changed rows, its readers together reject none.
+    if (Set.copyOf(filters.values()).size() < 2 || (clauses != null && clauses.addsEveryRow())) {
       return Split.NONE;
     }
     Split split = splitByCalls(shared, filters, outputs);

@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlJoin;
@@ -117,7 +116,8 @@ public final class ChangeAnalyzer {
                 hasClause(Match.SOURCE_ONLY),
                 clauses.stream().anyMatch(clause -> clause.deletes()),
                 Lists.select(columns, updatedIndexes),
-                address));
+                address,
+                new SharedPlan.Clauses(clauseIndex, addsEveryRow())));
     return new Changes(findRemovedRows(changes), findAddedRows(changes), deriveFilePredicate());
   }
 
@@ -242,22 +242,7 @@ public final class ChangeAnalyzer {
     }
     return Lists.map(
         Lists.findIndexes(branches, _ -> true),
-        i -> selectValue(branches.get(i), table.schema().get(i).type()));
-  }
-
-  /**
-   * A column that every clause copies needs no CASE, so it can be deferred. Its value in a row that
-   * no clause adds is not read.
-   */
-  private static Expression selectValue(List<Expression> branches, DataType type) {
-    long valueCount =
-        IntStream.range(0, branches.size() / 2)
-            .mapToObj(i -> branches.get(2 * i + 1))
-            .distinct()
-            .count();
-    return valueCount == 1 && branches.getLast() instanceof ColumnReference column
-        ? column
-        : createCase(branches, Expressions.createNull(type));
+        i -> createCase(branches.get(i), Expressions.createNull(table.schema().get(i).type())));
   }
 
   private static Expression createCase(List<Expression> branches, Expression otherwise) {
@@ -279,6 +264,13 @@ public final class ChangeAnalyzer {
     return new Relation(
         Plans.addFilter(read.plan(), List.of(addsRow)),
         read.namedColumns().subList(0, columnCount));
+  }
+
+  private boolean addsEveryRow() {
+    return clauses.stream().noneMatch(RowChange::deletes)
+        && (!countsMatches()
+            || clauses.stream()
+                .anyMatch(clause -> clause.match() == Match.BOTH && clause.condition() == null));
   }
 
   private RowSet findRemovedRows(SharedRelation changes) {

@@ -174,6 +174,7 @@ final class WriteAnalyzer {
                 true,
                 !target.mode().keepsRows() || target.mode() == WriteMode.OVERWRITE_PARTITIONS,
                 target.mode().keepsRows() ? List.of() : rows.columns(),
+                null,
                 null));
     setContent(
         commitGroup,
