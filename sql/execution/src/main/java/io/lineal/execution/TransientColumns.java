@@ -1,7 +1,7 @@
 package io.lineal.execution;
 
-import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.output.PrefixClustering;
 import io.lineal.execution.runtime.Columns;

@@ -1,26 +1,26 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression;
+import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.Layout;
+import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Objects;
-import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.SharedPlan;
-import io.lineal.core.plan.Expression.Call;
-import java.util.ArrayList;
-import java.util.Map;
-import io.lineal.planner.logical.QueryOutput;
-import io.lineal.planner.logical.Plans;
-import java.util.List;
-import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Union;
+import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.logical.SharedPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Lets the columns that UPDATE and MERGE only copy pass through the changed rows, so that they can
@@ -53,7 +53,8 @@ record ClauseValues(ColumnRegistry registry) {
           }
         }
         List<Expression> copied = Lists.flatMap(choices.values(), map -> List.copyOf(map.values()));
-        if (!choices.isEmpty() && project.getColumns().containsAll(Expressions.getColumns(copied))) {
+        if (!choices.isEmpty()
+            && project.getColumns().containsAll(Expressions.getColumns(copied))) {
           divided.put(shared, choices);
         }
       }

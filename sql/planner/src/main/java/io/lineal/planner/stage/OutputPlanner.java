@@ -4,7 +4,6 @@ import io.lineal.core.column.Page;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableLayout;
@@ -82,12 +81,18 @@ record OutputPlanner(StageContext context) {
               output.destination() instanceof StageOutput.Discard ? "discard rows" : "return rows");
     }
     TableLayout layout = target.layout();
-    Union rewrite = clusterNewRows(output.plan(), target);
-    KeyedRows keyed = addKeys(rewrite == null ? output.plan() : rewrite, output.columns(), layout);
-    Fragment rows =
-        target.mode() == TableTarget.WriteMode.COMPACT
-            ? planCompaction(keyed, layout)
-            : rewrite == null ? arrangeRows(keyed, layout) : planRows(keyed.plan());
+    KeyedRows keyed = addKeys(output.plan(), output.columns(), layout);
+    Fragment rows;
+    if (target.mode() == TableTarget.WriteMode.COMPACT) {
+      rows = planCompaction(keyed, layout);
+    } else if (output.plan() instanceof Union union && keepsClusteredRows(union, target)) {
+      rows = planRewrite(union, layout);
+      if (keyed.plan() instanceof Project project) {
+        rows = rows.addProject(project.assignments());
+      }
+    } else {
+      rows = arrangeRows(keyed, layout);
+    }
     List<ColumnReference> computedValues =
         Lists.select(
             keyed.partitionValues(),
@@ -189,38 +194,42 @@ record OutputPlanner(StageContext context) {
     return rows;
   }
 
-  /**
-   * Returns the plan of a rewrite with only its new rows clustered, or null for another output. The
-   * kept rows, the union's first input, are clustered by their files unless a join shuffles them.
-   */
-  private @Nullable Union clusterNewRows(LogicalNode plan, TableTarget target) {
-    TableLayout layout = target.layout();
-    if (target.mode() != TableTarget.WriteMode.REWRITE
-        || layout.partitionFields().isEmpty()
-        || !layout.order().equals(WriteOrder.DEFAULT)
-        || !(plan instanceof Union union)
-        || Plans.listNodes(union.inputs().getFirst()).stream()
-            .anyMatch(
-                node -> node instanceof Join join && !(join.right() instanceof BroadcastHint))) {
-      return null;
+  /** The kept rows, the union's first input, are clustered by their files unless they move. */
+  private static boolean keepsClusteredRows(Union union, TableTarget target) {
+    return target.mode() == TableTarget.WriteMode.REWRITE
+        && !target.layout().partitionFields().isEmpty()
+        && target.layout().order().equals(WriteOrder.DEFAULT)
+        && Plans.listNodes(union.inputs().getFirst()).stream()
+            .noneMatch(
+                node -> node instanceof Join join && !(join.right() instanceof BroadcastHint));
+  }
+
+  /** Clusters only the new rows, the union's second input. */
+  private Fragment planRewrite(Union union, TableLayout layout) {
+    List<Fragment> inputs = new ArrayList<>();
+    for (LogicalNode input : union.inputs()) {
+      List<ColumnReference> columns = union.inputColumns().get(inputs.size());
+      inputs.add(
+          (inputs.size() == 1
+                  ? clusterNewRows(addKeys(input, columns, layout), layout)
+                  : context.planInput(input, List.of()))
+              .selectColumns(columns));
     }
-    List<ColumnReference> columns = union.inputColumns().get(1);
-    KeyedRows keyed = addKeys(union.inputs().get(1), columns, layout);
-    LogicalNode newRows = keyed.plan();
+    return context.raiseWorstCase(
+        StagePlanner.combineInputs(context, union, inputs),
+        context.estimateMaxSize(union).getByteCount());
+  }
+
+  private Fragment clusterNewRows(KeyedRows keyed, TableLayout layout) {
+    Fragment rows = planRows(keyed.plan());
     List<ColumnReference> keys = keyed.getKeys();
-    List<Assignment> assignments = new ArrayList<>();
-    List<ColumnReference> shuffleKeys =
-        addBucketKey(
-            keys, columns, countBuckets(keys, context.estimateSize(newRows), layout), assignments);
-    List<LogicalNode> inputs = new ArrayList<>(union.inputs());
-    inputs.set(
-        1,
-        new Sort(
-            new Repartition(
-                Plans.addColumns(newRows, assignments), shuffleKeys, 0, SourcePosition.NONE),
-            Lists.map(keys, Ordering::createAscending),
-            false));
-    return new Union(inputs, union.inputColumns(), union.columns());
+    Estimate size = context.estimateSize(keyed.plan());
+    Fragment routed = tryRouteRows(rows, keys, size, layout);
+    return routed != null
+        ? routed
+        : SortPlanner.addSort(
+            shuffleByPartition(rows, keys, size, layout),
+            Lists.map(keys, Ordering::createAscending));
   }
 
   private static boolean isArrangedByQuery(LogicalNode plan) {
@@ -259,24 +268,11 @@ record OutputPlanner(StageContext context) {
       Fragment rows, List<ColumnReference> keys, Estimate size, TableLayout layout) {
     Fragment clustered = rows;
     if (!rows.isGroupedBy(keys)) {
-      double targetBytes = layout.fileOptions().targetFileBytes();
-      RoutePlanner router = new RoutePlanner(context, rows, keys, size, targetBytes);
-      if (router.isWorthwhile()) {
-        int taskCount = context.graph().getTaskCount(rows.taskCount());
-        return router.routeRows(
-            Math.clamp(
-                size.getByteCount() / context.sizing().slotCount(),
-                MIN_BUCKET_SIZE * targetBytes,
-                MAX_BUCKET_SIZE * targetBytes),
-            moved ->
-                size.countGroups(keys) / taskCount <= MAX_UNSORTED_PARTITION_COUNT
-                    ? moved
-                    : SortPlanner.addSort(moved, Lists.map(keys, Ordering::createAscending)));
+      Fragment routed = tryRouteRows(rows, keys, size, layout);
+      if (routed != null) {
+        return routed;
       }
-      List<Assignment> assignments = new ArrayList<>();
-      List<ColumnReference> shuffleKeys =
-          addBucketKey(keys, rows.columns(), countBuckets(keys, size, layout), assignments);
-      clustered = context.graph().shuffleByHash(rows.addColumns(assignments), shuffleKeys, size);
+      clustered = shuffleByPartition(rows, keys, size, layout);
       double groupCount = size.countGroups(keys) * countBuckets(keys, size, layout);
       double partitionsPerTask = groupCount / clustered.taskCount().getEstimatedCount();
       if (partitionsPerTask <= MAX_UNSORTED_PARTITION_COUNT
@@ -298,19 +294,40 @@ record OutputPlanner(StageContext context) {
             SortPlanner.addSort(clustered, Lists.map(keys, Ordering::createAscending)));
   }
 
-  /** Appends a hash of {@code columns} to {@code keys} if a table partition needs several tasks. */
-  private List<ColumnReference> addBucketKey(
-      List<ColumnReference> keys,
-      List<ColumnReference> columns,
-      long bucketCount,
-      List<Assignment> assignments) {
+  private @Nullable Fragment tryRouteRows(
+      Fragment rows, List<ColumnReference> keys, Estimate size, TableLayout layout) {
+    double targetBytes = layout.fileOptions().targetFileBytes();
+    RoutePlanner router = new RoutePlanner(context, rows, keys, size, targetBytes);
+    if (!router.isWorthwhile()) {
+      return null;
+    }
+    double partitionsPerTask =
+        size.countGroups(keys) / context.graph().getTaskCount(rows.taskCount());
+    return router.routeRows(
+        Math.clamp(
+            size.getByteCount() / context.sizing().slotCount(),
+            MIN_BUCKET_SIZE * targetBytes,
+            MAX_BUCKET_SIZE * targetBytes),
+        moved ->
+            partitionsPerTask <= MAX_UNSORTED_PARTITION_COUNT
+                ? moved
+                : SortPlanner.addSort(moved, Lists.map(keys, Ordering::createAscending)));
+  }
+
+  /** Appends a hash of the row to {@code keys} if a table partition needs several tasks. */
+  private Fragment shuffleByPartition(
+      Fragment rows, List<ColumnReference> keys, Estimate size, TableLayout layout) {
+    long bucketCount = countBuckets(keys, size, layout);
     if (bucketCount <= 1) {
-      return keys;
+      return context.graph().shuffleByHash(rows, keys, size);
     }
     ExpressionFactory factory = context.factory();
-    Expression hash = factory.createInternalCall("xxhash64", List.copyOf(columns));
+    Expression hash = factory.createInternalCall("xxhash64", List.copyOf(rows.columns()));
     Expression bucket = factory.createCall("pmod", hash, Expressions.createBigint(bucketCount));
-    return Lists.append(keys, context.registry().assignColumn(bucket, assignments));
+    List<Assignment> assignments = new ArrayList<>();
+    List<ColumnReference> shuffleKeys =
+        Lists.append(keys, context.registry().assignColumn(bucket, assignments));
+    return context.graph().shuffleByHash(rows.addColumns(assignments), shuffleKeys, size);
   }
 
   /** Returns the number of tasks among which one table partition is divided. */

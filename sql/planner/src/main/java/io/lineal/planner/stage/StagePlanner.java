@@ -277,17 +277,26 @@ public final class StagePlanner {
           planFragment(union.inputs().get(i), List.of())
               .selectColumns(union.inputColumns().get(i)));
     }
+    return combineInputs(createContext(), union, inputs);
+  }
+
+  /** {@code plannedInputs} have the union's input columns. */
+  static Fragment combineInputs(StageContext context, Union union, List<Fragment> plannedInputs) {
+    List<Fragment> inputs = new ArrayList<>(plannedInputs);
     if (!inputs.stream().allMatch(Fragment::isSingleTask)) {
       for (int i : Lists.findIndexes(inputs, input -> input.taskCount().getPinnedCount() > 0)) {
         inputs.set(
             i,
-            graph.materializeFragment(
-                inputs.get(i), estimator.estimateSize(union.inputs().get(i)), ""));
+            context
+                .graph()
+                .materializeFragment(
+                    inputs.get(i), context.estimateSize(union.inputs().get(i)), ""));
       }
     }
     TaskCount taskCount = inputs.getFirst().taskCount();
     inputs.forEach(input -> taskCount.merge(input.taskCount()));
-    taskCount.raiseEstimate(sizing.countForInput(estimator.estimateSize(union).getByteCount()));
+    taskCount.raiseEstimate(
+        context.sizing().countForInput(context.estimateSize(union).getByteCount()));
     StageTraits traits =
         inputs.stream().map(Fragment::traits).reduce(StageTraits::combine).orElseThrow();
     // Each INSERT INTO of a script nests another union, which must not count toward the depth.

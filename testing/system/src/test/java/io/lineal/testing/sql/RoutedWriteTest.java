@@ -93,6 +93,20 @@ class RoutedWriteTest {
   }
 
   @Test
+  void mergeRoutesItsNewRows() {
+    writeTable("late_day", "SELECT * FROM events WHERE id % 3 > 0", Map.of());
+    JobStatus job =
+        runJob(
+            "MERGE INTO t USING (SELECT DISTINCT * FROM events) s ON t.id = s.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT *",
+            Map.of("scan.late_materialization", "always", "shuffle.partitions", "8"));
+    assertThat(countMovedRows(job)).isLessThan(ROW_COUNT / 6);
+    assertThat(warehouse.readRows("SELECT count(*), sum(id), sum(late_day) FROM t"))
+        .isEqualTo(
+            warehouse.readRows(
+                "SELECT count(*), sum(id), sum(late_day) FROM (SELECT DISTINCT * FROM events WHERE id % 3 = 0)"));
+  }
+
+  @Test
   void volatileCallIsEvaluatedInOneStage() {
     JobStatus job = writeTable("late_day", "SELECT *, rand() draw FROM events", Map.of());
     assertThat(job.stages()).filteredOn(stage -> !stage.origins().isEmpty()).hasSize(1);

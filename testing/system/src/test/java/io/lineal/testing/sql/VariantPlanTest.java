@@ -40,8 +40,7 @@ class VariantPlanTest {
   }
 
   /** The limits that a variant still exceeds. An entry that is no longer needed fails the test. */
-  private static final Map<String, Set<Limit>> EXCEEDED_LIMITS =
-      Map.of("merge", Set.of(Limit.RANDOM_BYTES));
+  private static final Map<String, Set<Limit>> EXCEEDED_LIMITS = Map.of();
 
   /** Relative to the input files. Shuffles on one machine are uncompressed. */
   private static final double MAX_SHUFFLE_RATIO = 1;
