@@ -45,9 +45,9 @@ Single runs on a shared machine, with a file store.
 | Check | 0.4.1 | Now |
 | --- | --- | --- |
 | A long job's commit after 300 ingests that read its target | 33.5 s with 900 snapshots | 0.1 s with 300; 0.2 s if they do not read it |
-| Random transactions on real processes, one and two clusters | 1 cycle in 616 commits | None in 381 commits; 55 conflicts |
+| Random transactions on real processes, one and two clusters | 1 cycle in 616 commits | None in 620 commits, 239 of them under 8 faults; 104 conflicts |
 | Pairs that read each other's target, in 33 forms | 4 of 66 committed both | None |
-| 25 generated histories of 6 jobs, against all serial orders | Not run | 123 commits and no cycle. 10 refusals of cyclic histories, and 1 of a history with a serial order |
+| 120 generated histories of 6 jobs, against all serial orders | Not run | 587 commits and no cycle. 46 refusals of cyclic histories, and 2 of histories with a serial order |
 
 The oracle also accepts an order in which a later overwrite hides a difference, which no graph of conflicts does. It finds a cycle once the tables have snapshot isolation.
 
