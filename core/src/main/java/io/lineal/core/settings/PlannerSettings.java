@@ -75,8 +75,16 @@ public final class PlannerSettings {
           SettingParsers.createEnumParser(MeasurementMode.class),
           "Whether the sizes of finished stages revise the rest of the plan: always (after any shuffle), never, or auto, if a join input is far larger or smaller than estimated.");
 
+  public static final SettingKey<MeasurementMode> PILOT =
+      new SettingKey<>(
+          "plan.pilot",
+          "auto",
+          SettingParsers.createEnumParser(MeasurementMode.class),
+          "Whether the planner reads a sample of a Parquet or Iceberg table in place of guessing a filter's selectivity, a computed width or a key's skew: always, never, or auto, from 128 MiB per slot.");
+
   static final List<SettingKey<?>> KEYS =
       List.of(
+          PILOT,
           REVISIONS,
           SCAN_TASKS,
           BROADCAST_THRESHOLD,

@@ -1,5 +1,6 @@
 package io.lineal.core.table;
 
+import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.InputFile;
@@ -97,6 +98,15 @@ public interface Catalog {
   default String declareTable(String definition) {
     throw new LinealException(
         ErrorCode.SQL_UNSUPPORTED, "The job's catalog cannot read the location " + definition);
+  }
+
+  /**
+   * Reads the first rows of {@code rangeCount} evenly spaced ranges of a Parquet scan, with the
+   * deleted ones. Any columns of the same files give the same rows. A range that cannot be read has
+   * none.
+   */
+  default List<Page> sampleRanges(TableScan scan, int rangeCount, int maxRowCount) {
+    return List.of();
   }
 
   /** Returns null if the catalog has only tables, and no namespaces, views or DDL. */

@@ -33,6 +33,7 @@ import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
 import io.lineal.planner.stage.StagePlanner;
 import io.lineal.planner.statistics.Measurements;
+import io.lineal.planner.statistics.Pilot;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -130,7 +131,8 @@ public final class Planner {
     Measurements measurements =
         new Measurements(
             settings.getValue(SqlSettings.TIME_ZONE),
-            revision == null ? List.of() : revision.measuredSizes());
+            revision == null ? List.of() : revision.measuredSizes(),
+            new Pilot(catalog, factory, settings, context.slotCount()));
     StagePlanner.PlannedStages selection =
         limitDepth(() -> context.digestKey().runPlanning(() -> measurements.runPlanning(planning)));
     Metastore metastore = catalog.findMetastore();

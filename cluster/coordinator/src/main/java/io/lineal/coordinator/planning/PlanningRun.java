@@ -3,6 +3,7 @@ package io.lineal.coordinator.planning;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.core.Heap;
+import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.file.InputFile;
@@ -131,6 +132,11 @@ final class PlanningRun {
       @Override
       public String declareTable(String definition) {
         return catalog.declareTable(definition);
+      }
+
+      @Override
+      public List<Page> sampleRanges(TableScan scan, int rangeCount, int maxRowCount) {
+        return readCatalog(() -> catalog.sampleRanges(scan, rangeCount, maxRowCount));
       }
 
       @Override

@@ -1,5 +1,6 @@
 package io.lineal.table.planning;
 
+import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
@@ -9,11 +10,13 @@ import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableLayout;
+import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.table.TableUris;
 import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
+import io.lineal.format.RangeSampler;
 import io.lineal.storage.Store;
 import io.lineal.table.catalog.CatalogTable;
 import io.lineal.table.catalog.TableDefinitions;
@@ -265,6 +268,11 @@ public final class WarehouseCatalog implements Catalog {
   /** Returns the directories of the pinned tables of catalog services. */
   public List<String> listCatalogLocations() {
     return pinnedTables.listCatalogLocations();
+  }
+
+  @Override
+  public List<Page> sampleRanges(TableScan scan, int rangeCount, int maxRowCount) {
+    return RangeSampler.sampleRanges(store, scan, rangeCount, maxRowCount);
   }
 
   public PinnedVersions describePinnedVersions() {

@@ -83,6 +83,10 @@ public final class ExpressionFactory {
     return environment.timeZone();
   }
 
+  public Environment getEnvironment() {
+    return environment;
+  }
+
   public Functions getFunctions() {
     return functions;
   }

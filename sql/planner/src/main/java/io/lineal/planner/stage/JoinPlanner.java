@@ -57,10 +57,12 @@ final class JoinPlanner {
   boolean prefersPartitionedInputs() {
     boolean leftIsBuilt = isLeftBuilt();
     Estimate probe = context.estimateSize(leftIsBuilt ? join.right() : join.left());
-    double keyCount =
-        probe.countGroups(
-            Lists.map(equalities, leftIsBuilt ? EquiCondition::right : EquiCondition::left));
-    return !hasSmallBuild() || (!hasTinyBuild() && probe.rowCount() <= MAX_ROWS_PER_KEY * keyCount);
+    List<Expression> keys =
+        Lists.map(equalities, leftIsBuilt ? EquiCondition::right : EquiCondition::left);
+    return !hasSmallBuild()
+        || (!hasTinyBuild()
+            && probe.rowCount() <= MAX_ROWS_PER_KEY * probe.countGroups(keys)
+            && !context.isSkewed(keys, probe));
   }
 
   /** Returns whether the join needs no shuffle of its larger input. */

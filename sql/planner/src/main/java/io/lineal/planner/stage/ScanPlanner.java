@@ -5,7 +5,6 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.table.TableScan;
 import io.lineal.planner.logical.Expressions;
-import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
@@ -16,7 +15,7 @@ import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.Plans;
-import io.lineal.planner.logical.PruningRanges;
+import io.lineal.planner.logical.ScanPruning;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -62,19 +61,12 @@ final class ScanPlanner {
           scan.columns().get(i),
           new ColumnReference(scan.fields().get(i), scan.columns().get(i).type()));
     }
-    List<Expression> pruning =
-        Lists.filter(
-            Lists.map(filters, Fallibility::unwrapPrefilter),
-            filter -> !Expressions.isVolatile(filter));
     return scan.table()
         .planScan(
             scan.fields(),
-            pruning.isEmpty()
-                ? null
-                : new PruningRanges(context.factory().getTimeZone())
-                    .addRanges(
-                        Expressions.substituteColumns(
-                            Expressions.combineConjuncts(pruning), fields)));
+            ScanPruning.createPredicate(
+                Lists.map(filters, filter -> Expressions.substituteColumns(filter, fields)),
+                context.factory().getTimeZone()));
   }
 
   Fragment planScan(StageContext context, Scan scan, List<Expression> filters) {

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Chooses the one partitioning of a shared plan from the keys by which its readers would shuffle
@@ -133,10 +134,15 @@ final class SharedKeys {
     List<ColumnReference> common = List.of();
     List<Request> requests = new ArrayList<>(requestsByPlan.getOrDefault(shared, List.of()));
     requests.sort(Comparator.comparingDouble(Request::priority).reversed());
+    // A reader can shuffle its own columns by skewed keys, and a join can split that partition.
+    boolean hasOtherKeys =
+        requests.stream().map(request -> Set.copyOf(request.keys())).distinct().count() > 1;
     for (List<ColumnReference> keys : Lists.map(requests, Request::keys)) {
       List<ColumnReference> narrowed =
           common.isEmpty() ? Lists.removeDuplicates(keys) : Lists.filter(common, keys::contains);
-      if (!narrowed.isEmpty() && context.hasEnoughValues(narrowed, allColumns, size)) {
+      if (!narrowed.isEmpty()
+          && context.hasEnoughValues(narrowed, allColumns, size)
+          && !(hasOtherKeys && context.isSkewed(narrowed, size))) {
         common = narrowed;
       }
     }

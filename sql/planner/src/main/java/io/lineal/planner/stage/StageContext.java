@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.Layout;
@@ -33,6 +34,13 @@ record StageContext(
   /** With this many distinct keys per slot, hashing spreads the rows evenly. */
   private static final int MIN_KEYS_PER_SLOT = 100;
 
+  /**
+   * A key may have half of a slot's share, and 16 times that of an explicitly counted partition.
+   */
+  private static final double MIN_PARTS_PER_SLOT = 2;
+
+  private static final double MAX_PARTITIONS_PER_KEY = 16;
+
   Fragment planInput(LogicalNode input, List<ColumnReference> preferredKeys) {
     return inputPlanner.apply(input, preferredKeys);
   }
@@ -64,6 +72,18 @@ record StageContext(
         >= Math.min(size.countGroups(allKeys), (double) sizing.slotCount() * MIN_KEYS_PER_SLOT);
   }
 
+  /**
+   * Returns whether the pilot finds a value of {@code keys} whose partition would delay its stage.
+   * That is often why a script adds a salt, so no plan may choose such keys in place of more.
+   */
+  boolean isSkewed(List<? extends Expression> keys, Estimate size) {
+    double partCount =
+        Math.max(
+            MIN_PARTS_PER_SLOT * sizing.slotCount(),
+            graph.getConfiguredPartitionCount() / MAX_PARTITIONS_PER_KEY);
+    return size.measureMaxKeyShare(keys) * partCount > 1;
+  }
+
   /** Returns whether {@code keys} may have enough values to occupy all slots. */
   boolean spreadsEvenly(List<ColumnReference> keys, Estimate size) {
     return size.countGroups(keys) >= (double) sizing.slotCount() * MIN_KEYS_PER_SLOT;
@@ -75,6 +95,7 @@ record StageContext(
    */
   List<ColumnReference> proposeKeys(List<ColumnReference> keys, Estimate size) {
     return size.countMeasuredGroups(keys) >= 10.0 * sizing.slotCount() * MIN_KEYS_PER_SLOT
+            && !isSkewed(keys, size)
         ? keys
         : List.of();
   }
@@ -87,7 +108,8 @@ record StageContext(
       List<ColumnReference> keys, List<ColumnReference> preferredKeys, Estimate size) {
     if (!preferredKeys.isEmpty()
         && keys.containsAll(preferredKeys)
-        && hasEnoughValues(preferredKeys, keys, size)) {
+        && hasEnoughValues(preferredKeys, keys, size)
+        && (preferredKeys.containsAll(keys) || !isSkewed(preferredKeys, size))) {
       return preferredKeys;
     }
     // Strings are costly to hash, and add nothing beside a column that is nearly unique.

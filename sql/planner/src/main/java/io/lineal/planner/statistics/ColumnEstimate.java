@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param measured whether {@code domainSize} is a count, not only an upper bound
  * @param tableRowCount the row count of the relation in which the column originates
  * @param minimum the smallest stored value as a number, or NaN if unknown; likewise {@code maximum}
+ * @param sampled null unless the pilot can evaluate the column
  */
 public record ColumnEstimate(
     double domainSize,
@@ -22,7 +23,18 @@ public record ColumnEstimate(
     double tableRowCount,
     double byteWidth,
     double minimum,
-    double maximum) {
+    double maximum,
+    @Nullable SampledValue sampled) {
+  ColumnEstimate(
+      double domainSize,
+      boolean measured,
+      double tableRowCount,
+      double byteWidth,
+      double minimum,
+      double maximum) {
+    this(domainSize, measured, tableRowCount, byteWidth, minimum, maximum, null);
+  }
+
   static ColumnEstimate createUnknown(DataType type, double rowCount) {
     boolean bounded = type.kind() == TypeKind.BOOLEAN;
     return new ColumnEstimate(
@@ -78,16 +90,32 @@ public record ColumnEstimate(
 
   ColumnEstimate withDomainSize(double newDomainSize) {
     return new ColumnEstimate(
-        Math.max(newDomainSize, 1), measured, tableRowCount, byteWidth, minimum, maximum);
+        Math.max(newDomainSize, 1), measured, tableRowCount, byteWidth, minimum, maximum, sampled);
   }
 
   ColumnEstimate withMinByteWidth(double minByteWidth) {
     return new ColumnEstimate(
-        domainSize, measured, tableRowCount, Math.max(byteWidth, minByteWidth), minimum, maximum);
+        domainSize,
+        measured,
+        tableRowCount,
+        Math.max(byteWidth, minByteWidth),
+        minimum,
+        maximum,
+        sampled);
   }
 
   ColumnEstimate withRange(double newMinimum, double newMaximum) {
     return new ColumnEstimate(
-        domainSize, measured, tableRowCount, byteWidth, newMinimum, newMaximum);
+        domainSize, measured, tableRowCount, byteWidth, newMinimum, newMaximum, sampled);
+  }
+
+  ColumnEstimate withByteWidth(double newByteWidth) {
+    return new ColumnEstimate(
+        domainSize, measured, tableRowCount, newByteWidth, minimum, maximum, sampled);
+  }
+
+  ColumnEstimate withSampled(@Nullable SampledValue newSampled) {
+    return new ColumnEstimate(
+        domainSize, measured, tableRowCount, byteWidth, minimum, maximum, newSampled);
   }
 }

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** The estimated size of a relation. It steers the plan, and never decides a result (F24). */
 public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> columns) {
@@ -104,6 +105,19 @@ public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> col
         Math.min(domainSize, tableRowCount), false, tableRowCount, width, Double.NaN, Double.NaN);
   }
 
+  /**
+   * Returns the share of the rows with the most frequent {@code keys}; 0 if the pilot finds none.
+   */
+  public double measureMaxKeyShare(List<? extends Expression> keys) {
+    return SampledEstimates.measureMaxShare(this, keys);
+  }
+
+  Estimate mapColumns(BiFunction<ColumnReference, ColumnEstimate, ColumnEstimate> mapper) {
+    Map<ColumnReference, ColumnEstimate> newColumns = new HashMap<>(columns);
+    newColumns.replaceAll(mapper);
+    return new Estimate(rowCount, newColumns);
+  }
+
   Estimate withRowCount(double newRowCount) {
     return new Estimate(newRowCount, columns);
   }
@@ -118,6 +132,12 @@ public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> col
    * Returns the estimate of a relation in which {@code outputs} have the values of {@code sources}.
    */
   Estimate projectColumns(List<ColumnReference> outputs, List<? extends Expression> sources) {
-    return new Estimate(rowCount, Lists.zipToMap(outputs, Lists.map(sources, this::getColumn)));
+    return new Estimate(rowCount, Lists.zipToMap(outputs, Lists.map(sources, this::projectColumn)));
+  }
+
+  private ColumnEstimate projectColumn(Expression source) {
+    return source instanceof Call call
+        ? SampledEstimates.refineColumn(getColumn(call), call, this)
+        : getColumn(source);
   }
 }

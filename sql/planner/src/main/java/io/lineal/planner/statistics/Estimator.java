@@ -174,7 +174,7 @@ public final class Estimator {
 
   private Estimate computeEstimate(LogicalNode plan) {
     return switch (plan) {
-      case Scan scan -> estimateScan(scan);
+      case Scan scan -> SampledEstimates.markScan(estimateScan(scan), scan);
       case Values values -> withOutputs(new Estimate(values.rows().size(), Map.of()), values);
       case Range range -> estimateRange(range);
       case SharedRead read ->
@@ -194,11 +194,14 @@ public final class Estimator {
       case Expand expand -> estimateExpand(expand);
       case Aggregate node -> estimateAggregate(node);
       case TopN node ->
-          resizeEstimate(
-              node,
-              input ->
-                  Math.min(
-                      input.rowCount(), input.countGroups(node.partitionKeys()) * node.limit()));
+          removeGroupedSamples(
+              resizeEstimate(
+                  node,
+                  input ->
+                      Math.min(
+                          input.rowCount(),
+                          input.countGroups(node.partitionKeys()) * node.limit())),
+              node.partitionKeys());
       case Limit node ->
           resizeEstimate(node, input -> Math.min(input.rowCount(), (double) node.limit()));
       case Explode node -> resizeEstimate(node, input -> input.rowCount() * ARRAY_LENGTH);
@@ -216,12 +219,22 @@ public final class Estimator {
         result = result.withColumn(call.column(), input.getColumn(call.arguments().getFirst()));
       }
     }
-    return result;
+    return removeGroupedSamples(result, aggregate.keys());
+  }
+
+  /**
+   * A deduplication by a row's id or by all its columns keeps the frequencies of other columns, and
+   * no statistic tells it from an aggregation. A single key, however, is unique afterwards.
+   */
+  private static Estimate removeGroupedSamples(Estimate groups, List<ColumnReference> keys) {
+    return keys.size() == 1
+        ? groups.withColumn(keys.getFirst(), groups.getColumn(keys.getFirst()).withSampled(null))
+        : groups;
   }
 
   private Estimate estimateFilter(Filter filter) {
     Estimate input = estimateSize(filter.input());
-    Estimate result = FilterEstimator.applyConjuncts(input, filter.conjuncts());
+    Estimate result = SampledEstimates.applyFilter(input, filter.conjuncts());
     // HAVING with a threshold usually looks for outliers.
     boolean threshold =
         filter.input() instanceof Aggregate aggregate

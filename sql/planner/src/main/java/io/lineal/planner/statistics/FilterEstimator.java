@@ -9,6 +9,7 @@ import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.PruningRanges;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates predicates. Guesses are high, because an underestimate can broadcast a large input. */
 final class FilterEstimator {
@@ -39,10 +40,8 @@ final class FilterEstimator {
     if (!(predicate instanceof Call call)) {
       return scaleRows(input, FLAG_SELECTIVITY);
     }
-    Expression range = new PruningRanges(Measurements.getCurrent().getTimeZone()).findRange(call);
-    if (range != null
-        && Expressions.getColumns(range).stream()
-            .allMatch(column -> hasBounds(input.getColumn(column)))) {
+    Expression range = findBoundedRange(input, call);
+    if (range != null) {
       return applyPredicate(input, range);
     }
     List<Expression> arguments = call.arguments();
@@ -68,6 +67,41 @@ final class FilterEstimator {
     };
   }
 
+  /** Returns whether the estimate of {@code predicate} is a constant that can be far off. */
+  static boolean isGuessed(Estimate input, Expression predicate) {
+    if (!(predicate instanceof Call call)) {
+      return true;
+    }
+    List<Expression> variables =
+        Lists.filter(call.arguments(), operand -> !(operand instanceof Literal));
+    ColumnEstimate column = variables.size() == 1 ? input.getColumn(variables.getFirst()) : null;
+    return findBoundedRange(input, call) == null
+        && switch (call.function()) {
+          case "and", Fallibility.PREFILTER ->
+              call.arguments().stream().anyMatch(argument -> isGuessed(input, argument));
+          case "=", "<=>", "in" -> column == null || !hasKnownDomain(column);
+          case "<", "<=", ">", ">=" -> column == null || !hasBounds(column);
+          // These are estimated to keep almost all rows, which is safe, and joins add many of them.
+          case "<>", "is_not_null" -> false;
+          default -> true;
+        };
+  }
+
+  /** Returns the range of a column with bounds that a call of a monotonic function implies. */
+  private static @Nullable Expression findBoundedRange(Estimate input, Call call) {
+    Expression range = new PruningRanges(Measurements.getCurrent().getTimeZone()).findRange(call);
+    return range != null
+            && Expressions.getColumns(range).stream()
+                .allMatch(column -> hasBounds(input.getColumn(column)))
+        ? range
+        : null;
+  }
+
+  /** A bound that is close to the row count says nothing about the number of values. */
+  private static boolean hasKnownDomain(ColumnEstimate column) {
+    return column.measured() || column.domainSize() < column.tableRowCount() / 2;
+  }
+
   private static boolean hasBounds(ColumnEstimate column) {
     return Double.isFinite(column.maximum() - column.minimum());
   }
@@ -84,10 +118,10 @@ final class FilterEstimator {
     if (Lists.filter(operands, operand -> !(operand instanceof Literal)).size() > 1) {
       return scaleRows(input, RANGE_SELECTIVITY);
     }
-    // A bound that is close to the row count says nothing about the number of values.
-    boolean known = column.measured() || column.domainSize() < column.tableRowCount() / 2;
     double selectivity =
-        known ? 1 / column.domainSize() : Math.max(EQUALITY_SELECTIVITY, 1 / column.domainSize());
+        hasKnownDomain(column)
+            ? 1 / column.domainSize()
+            : Math.max(EQUALITY_SELECTIVITY, 1 / column.domainSize());
     Estimate result = scaleRows(input, candidateCount * selectivity);
     return value instanceof ColumnReference reference
         ? result.withColumn(

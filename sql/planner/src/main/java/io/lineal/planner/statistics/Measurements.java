@@ -1,12 +1,14 @@
 package io.lineal.planner.statistics;
 
 import io.lineal.core.plan.MeasuredSize;
+import io.lineal.core.table.Catalog;
 import io.lineal.planner.logical.LogicalNode;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +20,13 @@ public final class Measurements {
   private static final ScopedValue<Measurements> CURRENT = ScopedValue.newInstance();
 
   private final ZoneId timeZone;
+  private final @Nullable Pilot pilot;
   private final Map<Long, Long> rowCountsBySignature = new HashMap<>();
 
   /** Of two {@code sizes} with one signature, the later counts. */
-  public Measurements(ZoneId timeZone, List<MeasuredSize> sizes) {
+  public Measurements(ZoneId timeZone, List<MeasuredSize> sizes, @Nullable Pilot pilot) {
     this.timeZone = timeZone;
+    this.pilot = pilot;
     sizes.forEach(size -> rowCountsBySignature.put(size.signature(), size.rowCount()));
   }
 
@@ -31,7 +35,16 @@ public final class Measurements {
   }
 
   static Measurements getCurrent() {
-    return CURRENT.isBound() ? CURRENT.get() : new Measurements(ZoneOffset.UTC, List.of());
+    return CURRENT.isBound() ? CURRENT.get() : new Measurements(ZoneOffset.UTC, List.of(), null);
+  }
+
+  boolean maySample(Catalog.Table table) {
+    return pilot != null && pilot.maySample(table);
+  }
+
+  /** Requires a table that {@link #maySample} has accepted. */
+  Pilot getPilot() {
+    return Objects.requireNonNull(pilot);
   }
 
   ZoneId getTimeZone() {

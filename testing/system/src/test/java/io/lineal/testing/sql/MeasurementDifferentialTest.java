@@ -120,6 +120,8 @@ class MeasurementDifferentialTest {
       throws InterruptedException {
     Map<String, String> allSettings = new HashMap<>(settings);
     allSettings.put("plan.revisions", mode);
+    // Exact estimates would leave little to revise.
+    allSettings.put("plan.pilot", sql.length() % 2 == 0 ? mode : "never");
     String jobId;
     try {
       jobId =
