@@ -30,11 +30,14 @@ class TablePrefetcherTest {
   @Test
   void loadsTheTablesOfAScriptConcurrentlyAndOnce() throws InterruptedException {
     List<String> metadataUris = new CopyOnWriteArrayList<>();
+    List<String> exportUris = new CopyOnWriteArrayList<>();
     CountDownLatch started = new CountDownLatch(3);
     WarehouseCatalog catalog =
         createCatalog(
             uri -> {
-              if (uri.contains("/metadata")) {
+              if (uri.contains("/_lineal-export-")) {
+                exportUris.add(uri);
+              } else if (uri.contains("/metadata")) {
                 metadataUris.add(uri);
                 started.countDown();
                 started.await();
@@ -48,6 +51,13 @@ class TablePrefetcherTest {
       assertThat(catalog.findTable(name, null)).as(name).isNotNull();
     }
     assertThat(metadataUris).hasSize(3).noneMatch(uri -> uri.contains("unused"));
+    // Plain files are versioned by the exports to their directory and to its partitions.
+    assertThat(exportUris)
+        .containsExactlyInAnyOrder(
+            "s3://lake/warehouse/_lineal-export-first/_published",
+            "s3://lake/warehouse/_lineal-export-first/metadata/_lineal-nested",
+            "s3://lake/_lineal-export-logs/_published",
+            "s3://lake/_lineal-export-logs/metadata/_lineal-nested");
     assertThat(catalog.findTable("db.second", null)).isNotNull();
   }
 
