@@ -212,6 +212,9 @@ final class DeferredPlanBuilder {
     }
     IdentifiedPlan input = inputs.get(trace.inputIndexes().getFirst());
     ColumnReference rowId = input.getRowId();
+    Trace inputTrace =
+        Objects.requireNonNull(
+            propagation.getEdge(node.getInputs().get(trace.inputIndexes().getFirst())).above().trace());
     return switch (operator) {
       case Project project ->
           input.withPlan(
@@ -220,7 +223,7 @@ final class DeferredPlanBuilder {
                   Lists.append(project.assignments(), new Assignment(rowId, rowId))));
       case Filter filter when steps.containsKey(node) ->
           input.withPlan(createActiveRepetition(input).addFilter(input.plan(), filter.conjuncts()));
-      case Aggregate aggregate -> addGroupRowId(aggregate, rowId);
+      case Aggregate _ -> addGroupRowId((Aggregate) node, input, inputTrace);
       case Union union -> addUnionRowId(union, inputs);
       case RowLookup lookup ->
           input.withPlan(
@@ -231,14 +234,10 @@ final class DeferredPlanBuilder {
                   Lists.append(lookup.columns(), rowId),
                   lookup.restoresRows()));
       default -> {
-        Trace inputTrace =
-            propagation
-                .getEdge(node.getInputs().get(trace.inputIndexes().getFirst()))
-                .above()
-                .trace();
+        
         TieOrder ties =
             deferringNodes.contains(node)
-                ? TieOrder.matchOperator(context, node, Objects.requireNonNull(inputTrace))
+                ? TieOrder.matchOperator(context, node, inputTrace)
                 : null;
         yield input.withPlan(ties == null ? operator : ties.addOperator(input));
       }
@@ -333,19 +332,17 @@ final class DeferredPlanBuilder {
             == 1;
   }
 
-  /** Any row of a group has its keys. The least id is repeatable. */
-  private IdentifiedPlan addGroupRowId(Aggregate aggregate, ColumnReference rowId) {
-    Aggregation leastRowId =
-        context
-            .factory()
-            .createAggregation(registry, "min", List.of(rowId), null, SourcePosition.NONE);
-    groupRowIds.add(leastRowId.column());
-    return new IdentifiedPlan(
-        new Aggregate(
-            aggregate.input(),
-            aggregate.keys(),
-            Lists.append(aggregate.aggregations(), leastRowId)),
-        leastRowId.column());
+  /** An unused id needs no particular row. */
+  private IdentifiedPlan addGroupRowId(Aggregate aggregate, IdentifiedPlan input, Trace trace) {
+    GroupRow row =
+        deferringNodes.contains(aggregate)
+            ? GroupRow.chooseRow(aggregate, trace, context)
+            : new GroupRow(aggregate, null, Map.of());
+    IdentifiedPlan result = row.addAggregate(input, trace, context);
+    if (row.picker() == null) {
+      groupRowIds.add(result.getRowId());
+    }
+    return result;
   }
 
   private IdentifiedPlan addUnionRowId(Union union, List<IdentifiedPlan> inputs) {

@@ -1,5 +1,6 @@
 package io.lineal.planner.deferral;
 
+import io.lineal.planner.logical.LogicalNode.RowLookup;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.PlannerSettings;
@@ -39,6 +40,12 @@ public final class PlacementSearch {
 
   /** A shuffled byte costs about this much, so a smaller source cannot repay a further stage. */
   private static final double MAX_SAVING_PER_BYTE = 16;
+
+  /** A further source is worth its planning time if it can save this share of the cost. */
+  private static final double MIN_SAVED_SHARE = 0.05;
+
+  /** If a filter keeps more rows than estimated, only shuffling a wide column gets much dearer. */
+  private static final double WIDE_SHUFFLE_MARGIN = 1.2;
 
   /** A selection lists the dropped rows, and has no partial step. */
   private static final double MIN_SELECTED_SHARE = 0.2;
@@ -103,15 +110,17 @@ public final class PlacementSearch {
         source -> estimator.estimateSize(source.getPlan()).getByteCount();
     List<RowSource> sources =
         listSources(outputs, estimator).stream()
-            .filter(
-                source ->
-                    isForced() || byteCount.applyAsDouble(source) * MAX_SAVING_PER_BYTE > stageCost)
+            
             .sorted(Comparator.comparingDouble(byteCount).reversed())
             .limit(MAX_SOURCE_COUNT)
             .toList();
     estimateCount = 0;
     Candidate best = new Candidate(outputs, Double.NaN);
     for (RowSource source : sources) {
+      double minSaving = stageCost + (Double.isNaN(best.cost()) ? 0 : best.cost() * MIN_SAVED_SHARE);
+      if (!isForced() && byteCount.applyAsDouble(source) * MAX_SAVING_PER_BYTE < minSaving) {
+        break;
+      }
       try {
         DeferralContext context = prepareSource(best.outputs(), source);
         if (context == null) {
@@ -168,13 +177,20 @@ public final class PlacementSearch {
                             * estimator.estimateSize(node.getInputs().getFirst()).rowCount());
   }
 
-  /** Finds {@code source} in a copy of {@code outputs}, and moves expressions into it. */
+  /** Finds {@code source} in a copy of {@code outputs}, and moves operators into it. */
   private @Nullable DeferralContext prepareSource(List<QueryOutput> outputs, RowSource source) {
-    DeferralContext copy = findSource(OutputPlans.copySharedPlans(outputs), source);
-    return copy == null
-        ? null
-        : findSource(
-            ColumnPruner.pruneOutputs(new ExpressionPushdown(copy).rewriteOutputs()), source);
+    DeferralContext context = findSource(OutputPlans.copySharedPlans(outputs), source);
+    if (context != null) {
+      context =
+          findSource(
+              ColumnPruner.pruneOutputs(new ExpressionPushdown(context).rewriteOutputs()), source);
+    }
+    if (context != null && mode != LateMaterialization.OUTPUT) {
+      context =
+          findSource(
+              ColumnPruner.pruneOutputs(new DistinctPushdown(context).rewriteOutputs()), source);
+    }
+    return context;
   }
 
   /** A rewrite replaces all operators, but no two scans have the same columns. */
@@ -217,8 +233,13 @@ public final class PlacementSearch {
     }
     Candidate early =
         Double.isNaN(original.cost()) ? estimateCandidate(original.outputs()) : original;
-    if (dense.cost() < early.cost()) {
-      return sparse.cost() < dense.cost() ? sparse : dense;
+    Candidate cheapest = sparse.cost() < dense.cost() ? sparse : dense;
+    boolean isFirstWideSource =
+        Double.isNaN(original.cost())
+            && context.source().getColumns().stream().anyMatch(context::isWide);
+    if (dense.cost() < early.cost()
+        || (isFirstWideSource && cheapest.cost() < early.cost() * WIDE_SHUFFLE_MARGIN)) {
+      return cheapest;
     }
     double rowWidth = context.estimateWidth(context.source().getColumns());
     double margin = Math.clamp(WIDE_ROW_BYTE_COUNT / rowWidth, 1, NARROW_ROW_MARGIN);
@@ -261,7 +282,10 @@ public final class PlacementSearch {
   private Candidate estimateCandidate(List<QueryOutput> outputs) {
     estimateCount++;
     try {
-      return new Candidate(outputs, costModel.applyAsDouble(OutputPlans.copySharedPlans(outputs)));
+      long t0 = System.nanoTime(); //DEBUG
+      Candidate c = new Candidate(outputs, costModel.applyAsDouble(OutputPlans.copySharedPlans(outputs)));
+      if (System.getenv("PD") != null) System.err.println("COST " + (long) (c.cost() / 1e6) + " ms " + (System.nanoTime() - t0) / 1000000 + " " + OutputPlans.listNodes(outputs).stream().filter(n -> n instanceof RowLookup || n instanceof LogicalNode.Exceptions || n instanceof LogicalNode.SourceRead).map(n -> n.getClass().getSimpleName() + n.getDefinedColumns().size()).toList()); //DEBUG
+      return c;
     } catch (LinealException e) {
       logSkippedPlan(e);
       return new Candidate(outputs, Double.POSITIVE_INFINITY);

@@ -1,5 +1,6 @@
 package io.lineal.planner.deferral;
 
+import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.deferral.FlowAnalysis.JoinedInput;
 import io.lineal.planner.deferral.Placement.Kind;
@@ -232,18 +233,17 @@ final class Propagation {
   /** Removes the default rows from one input of {@code node}, or makes their values known. */
   private void resolveConflict(LogicalNode node, List<Properties> inputs) {
     int inputIndex = Lists.findIndexes(inputs, input -> input.flow() instanceof Carried).getLast();
-    if (!tryMatchDecisiveJoin(
-        (Carried) inputs.get(inputIndex).flow(), ColumnNeeds.findExaminedColumns(node))) {
+    if (!tryMatchDecisiveJoin((Carried) inputs.get(inputIndex).flow(), node.getExpressions())) {
       restoreRows(ColumnNeeds.listProducers(node).get(inputIndex));
     }
   }
 
   /** In {@code if(h.k IS NULL, 0, rand())}, the join with {@code h} must not be repeated. */
-  private boolean tryMatchDecisiveJoin(Carried flow, Collection<ColumnReference> columns) {
+  private boolean tryMatchDecisiveJoin(Carried flow, List<? extends Expression> values) {
     Set<ColumnReference> decisiveColumns =
         Expressions.getColumns(
             Lists.filter(
-                Lists.map(columns, column -> flow.defaults().getOrDefault(column, column)),
+                Lists.map(values, value -> Expressions.substituteColumns(value, flow.defaults())),
                 DefaultValues::hasRowCall));
     for (Step step : flow.steps().reversed()) {
       if (step.node() instanceof Join join

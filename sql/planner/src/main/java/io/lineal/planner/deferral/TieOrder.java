@@ -29,17 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the order of ties in a window whose input defers columns. The other columns break those
- * ties, so the rows that tie in the narrow ones, and only those, look up the rest.
- *
- * <pre>
- * SELECT *, lag(ts) OVER (PARTITION BY visitor ORDER BY ts) FROM clicks
- *
- * Window by visitor order ts, tied url
- *   Join LEFT on visitor, row id
- *     keys
- *     RowLookup url
- *       keys whose (visitor, ts) occurs more than once
- * </pre>
+ * ties, so in {@code lag(ts) OVER (PARTITION BY visitor ORDER BY ts)}, the rows whose {@code
+ * (visitor, ts)} occurs twice, and only those, are ordered by their {@link TiedValues}.
  */
 final class TieOrder {
   /** With this many possible values per row, independent columns leave 1% of the rows tied. */
@@ -106,7 +97,7 @@ final class TieOrder {
     List<ColumnReference> values = Lists.map(deferred, context.registry()::createAlias);
     Map<ColumnReference, ColumnReference> replacements = Lists.zipToMap(deferred, values);
     return createOperator(
-        joinTiedValues(input, compared, trace.findSourceColumns(deferred), values),
+        new TiedValues(context, partitionKeys, compared).addColumns(input, trace.findSourceColumns(deferred), values),
         Lists.map(tieColumns, column -> replacements.getOrDefault(column, column)),
         Lists.map(original.getColumns(), column -> replacements.getOrDefault(column, column)));
   }
@@ -128,49 +119,6 @@ final class TieOrder {
       valueCount *= size.getColumn(column).domainSize();
     }
     return valueCount >= size.rowCount() * MIN_VALUES_PER_ROW;
-  }
-
-  /**
-   * Appends {@code values}, which are NULL in the rows that no other equals in {@code compared}.
-   */
-  private LogicalNode joinTiedValues(
-      IdentifiedPlan input,
-      List<ColumnReference> compared,
-      List<ColumnReference> sourceColumns,
-      List<ColumnReference> values) {
-    ColumnRegistry registry = context.registry();
-    SharedRead rows = ActiveRows.shareRows(input.plan());
-    PlanCopy counted = PlanCopy.create(rows, registry);
-    Aggregation count =
-        context
-            .factory()
-            .createAggregation(registry, "count", List.of(), null, SourcePosition.NONE);
-    LogicalNode ties =
-        new Filter(
-            new Aggregate(counted.plan(), counted.mapColumns(compared), List.of(count)),
-            List.of(Expressions.createPredicate(">", count.column(), Expressions.createBigint(1))));
-    PlanCopy candidates = PlanCopy.create(rows, registry);
-    List<ColumnReference> joinKeys =
-        Lists.removeDuplicates(Lists.append(partitionKeys, input.getRowId()));
-    List<ColumnReference> tiedKeys = candidates.mapColumns(joinKeys);
-    LogicalNode tiedIds =
-        Plans.createDistinct(
-            new Join(
-                JoinKind.SEMI,
-                candidates.plan(),
-                ties,
-                Expressions.matchNullSafely(
-                    candidates.mapColumns(compared), counted.mapColumns(compared))),
-            tiedKeys);
-    LogicalNode tiedValues =
-        new RowLookup(
-            tiedIds,
-            tiedKeys.getLast(),
-            new SourceRead(context.source(), sourceColumns, values),
-            Lists.concat(tiedKeys, values),
-            false);
-    return new Join(
-        JoinKind.LEFT, rows, tiedValues, Expressions.matchNullSafely(joinKeys, tiedKeys));
   }
 
   private LogicalNode createOperator(

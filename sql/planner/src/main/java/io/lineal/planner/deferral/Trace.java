@@ -43,8 +43,10 @@ record Trace(
 
   /** Returns the trace above {@code node}, or null if it passes none of this input's columns. */
   @Nullable Trace passOperator(LogicalNode node, int inputIndex, DeferralContext context) {
+    GroupRow groupRow =
+        node instanceof Aggregate aggregate ? GroupRow.chooseRow(aggregate, this, context) : null;
     Map<ColumnReference, ColumnReference> passed =
-        new LinkedHashMap<>(ColumnNeeds.findPassedColumns(node, inputIndex));
+        new LinkedHashMap<>(groupRow == null ? ColumnNeeds.findPassedColumns(node, inputIndex) : groupRow.passedColumns());
     // The default rows need their ids, whether or not a column is deferred.
     if (passed.isEmpty() && !(node instanceof Project || node instanceof SharedRead)) {
       return null;
@@ -52,7 +54,7 @@ record Trace(
     passed.values().retainAll(sourceColumns.keySet());
     passed.replaceAll((_, column) -> sourceColumns.getOrDefault(column, column));
     Set<ColumnReference> examined = new HashSet<>(examinedColumns);
-    examined.addAll(findSourceColumns(ColumnNeeds.findExaminedColumns(node)));
+    examined.addAll(findSourceColumns(groupRow == null ? ColumnNeeds.findExaminedColumns(node) : groupRow.findExaminedColumns()));
     boolean padsRows = ColumnNeeds.padsRows(node, inputIndex);
     Trace result =
         new Trace(
@@ -62,7 +64,8 @@ record Trace(
             hasMoved || context.movesRows(node, inputIndex),
             isPadded || padsRows,
             isActive && !padsRows);
-    return node instanceof Aggregate && !result.isWorthDeferring(context) ? null : result;
+    // An aggregation has few rows or few columns, so only a wide one repays a lookup above it.
+    return groupRow == null || result.listDeferredColumns().stream().anyMatch(context::isWide) ? result : null;
   }
 
   /**

@@ -133,7 +133,7 @@ final class PipelineQueryGenerator {
 
   private String generateOperator(String input) {
     String from = " FROM " + input + " c ";
-    return switch (random.nextInt(14)) {
+    return switch (random.nextInt(16)) {
       case 0, 1, 2 -> generateDraw(input);
       case 3, 4 -> generateJoinBack(input);
       case 5, 6, 7 -> generateJoin(from);
@@ -158,6 +158,8 @@ final class PipelineQueryGenerator {
               selectColumns().replace("SELECT", "SELECT /*+ REPARTITION(3, visitor) */") + from,
               selectColumns().replace("SELECT", "SELECT DISTINCT") + from,
               selectColumns("extra", "int(count(*))") + from + "GROUP BY ALL");
+      case 13 -> generateGroups(from);
+      case 14 -> generateJoin(from).replaceFirst("SELECT", "SELECT DISTINCT");
       case 12 ->
           selectColumns() + from + "UNION ALL " + selectColumns() + " FROM " + chooseView() + " c";
       default ->
@@ -246,6 +248,19 @@ final class PipelineQueryGenerator {
             chooseText("sum(revenue)", "sum(revenue)", "hash(max(url))"),
             touches,
             String.join(" AND ", keys.stream().map(key -> "c." + key + " = t." + key).toList()));
+  }
+
+  /** The rows of a group that tie in a pick have equal URLs, so each plan picks the same. */
+  private String generateGroups(String from) {
+    String pick =
+        chooseText(
+            "max(c.url)",
+            "min(c.url)",
+            "min(c.url) FILTER (WHERE c.ts > 3)",
+            "max_by(c.url, struct(c.ts, xxhash64(c.url)))",
+            "min_by(c.url, nullif(xxhash64(c.url), 42))");
+    return "SELECT c.id, %s AS visitor, max(c.ts) AS ts, min(c.channel) AS channel, %s AS url, 0D AS cost, max(c.code) AS code, max(c.salt) AS salt, int(count(*)) AS extra%sGROUP BY ALL"
+        .formatted(chooseText("c.visitor", "max(c.visitor)"), pick, from);
   }
 
   private String generateWindow(String from) {
