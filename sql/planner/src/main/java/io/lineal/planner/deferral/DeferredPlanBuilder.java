@@ -2,11 +2,9 @@ package io.lineal.planner.deferral;
 
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.planner.deferral.FlowAnalysis.JoinedInput;
 import io.lineal.planner.deferral.RowFlow.Carried;
 import io.lineal.planner.deferral.RowFlow.Step;
-import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;
@@ -214,7 +212,10 @@ final class DeferredPlanBuilder {
     ColumnReference rowId = input.getRowId();
     Trace inputTrace =
         Objects.requireNonNull(
-            propagation.getEdge(node.getInputs().get(trace.inputIndexes().getFirst())).above().trace());
+            propagation
+                .getEdge(node.getInputs().get(trace.inputIndexes().getFirst()))
+                .above()
+                .trace());
     return switch (operator) {
       case Project project ->
           input.withPlan(
@@ -234,7 +235,6 @@ final class DeferredPlanBuilder {
                   Lists.append(lookup.columns(), rowId),
                   lookup.restoresRows()));
       default -> {
-        
         TieOrder ties =
             deferringNodes.contains(node)
                 ? TieOrder.matchOperator(context, node, inputTrace)

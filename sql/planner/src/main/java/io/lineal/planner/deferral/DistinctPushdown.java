@@ -67,7 +67,8 @@ record DistinctPushdown(DeferralContext context) {
     if (Plans.hasVolatileCall(node)
         || hasFloatingPoint(ColumnNeeds.findExaminedColumns(node))
         || node.getExpressions().stream()
-            .anyMatch(value -> !(value instanceof ColumnReference) && hasFloatingPoint(List.of(value)))) {
+            .anyMatch(
+                value -> !(value instanceof ColumnReference) && hasFloatingPoint(List.of(value)))) {
       return null;
     }
     return switch (node) {
@@ -102,7 +103,9 @@ record DistinctPushdown(DeferralContext context) {
       Set<Expression> known = new HashSet<>(keys);
       EquiCondition.findAll(join)
           .forEach(key -> known.add(inputIndex == 0 ? key.right() : key.left()));
-      if (!known.containsAll(other.getColumns()) || hasFloatingPoint(other.getColumns()) || other.getColumns().isEmpty()) {
+      if (!known.containsAll(other.getColumns())
+          || hasFloatingPoint(other.getColumns())
+          || other.getColumns().isEmpty()) {
         return null;
       }
       other = Plans.createDistinct(other, other.getColumns());

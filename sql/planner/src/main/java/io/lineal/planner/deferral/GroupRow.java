@@ -54,7 +54,8 @@ record GroupRow(
             row -> context.estimateWidth(trace.findSourceColumns(row.passedColumns.values()))));
   }
 
-  private static boolean canPickRow(Aggregate aggregate, Aggregation call, DeferralContext context) {
+  private static boolean canPickRow(
+      Aggregate aggregate, Aggregation call, DeferralContext context) {
     return !aggregate.keys().isEmpty()
         && !call.distinct()
         && switch (call.signature().name()) {
@@ -95,7 +96,8 @@ record GroupRow(
     Set<ColumnReference> columns = new HashSet<>(picker == null ? List.of() : aggregate.keys());
     for (Aggregation call : aggregate.aggregations()) {
       List<ColumnReference> inputs = call.getInputColumns();
-      columns.addAll(inputs.subList(passedColumns.containsKey(call.column()) ? 1 : 0, inputs.size()));
+      columns.addAll(
+          inputs.subList(passedColumns.containsKey(call.column()) ? 1 : 0, inputs.size()));
     }
     return columns;
   }
@@ -134,7 +136,8 @@ record GroupRow(
     List<Assignment> ranks = new ArrayList<>();
     Aggregation best = createCall(name, List.of(registry.assignColumn(rank, ranks)), context);
     List<Assignment> ids = new ArrayList<>();
-    ColumnReference id = registry.assignColumn(Expressions.createFieldAccess(best.column(), 2), ids);
+    ColumnReference id =
+        registry.assignColumn(Expressions.createFieldAccess(best.column(), 2), ids);
     return new IdentifiedPlan(
         Plans.addColumns(addCall(Plans.addColumns(rows, ranks), best), ids), id);
   }

@@ -1,6 +1,5 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.planner.logical.LogicalNode.RowLookup;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.PlannerSettings;
@@ -110,14 +109,14 @@ public final class PlacementSearch {
         source -> estimator.estimateSize(source.getPlan()).getByteCount();
     List<RowSource> sources =
         listSources(outputs, estimator).stream()
-            
             .sorted(Comparator.comparingDouble(byteCount).reversed())
             .limit(MAX_SOURCE_COUNT)
             .toList();
     estimateCount = 0;
     Candidate best = new Candidate(outputs, Double.NaN);
     for (RowSource source : sources) {
-      double minSaving = stageCost + (Double.isNaN(best.cost()) ? 0 : best.cost() * MIN_SAVED_SHARE);
+      double minSaving =
+          stageCost + (Double.isNaN(best.cost()) ? 0 : best.cost() * MIN_SAVED_SHARE);
       if (!isForced() && byteCount.applyAsDouble(source) * MAX_SAVING_PER_BYTE < minSaving) {
         break;
       }
@@ -282,10 +281,7 @@ public final class PlacementSearch {
   private Candidate estimateCandidate(List<QueryOutput> outputs) {
     estimateCount++;
     try {
-      long t0 = System.nanoTime(); //DEBUG
-      Candidate c = new Candidate(outputs, costModel.applyAsDouble(OutputPlans.copySharedPlans(outputs)));
-      if (System.getenv("PD") != null) System.err.println("COST " + (long) (c.cost() / 1e6) + " ms " + (System.nanoTime() - t0) / 1000000 + " " + OutputPlans.listNodes(outputs).stream().filter(n -> n instanceof RowLookup || n instanceof LogicalNode.Exceptions || n instanceof LogicalNode.SourceRead).map(n -> n.getClass().getSimpleName() + n.getDefinedColumns().size()).toList()); //DEBUG
-      return c;
+      return new Candidate(outputs, costModel.applyAsDouble(OutputPlans.copySharedPlans(outputs)));
     } catch (LinealException e) {
       logSkippedPlan(e);
       return new Candidate(outputs, Double.POSITIVE_INFINITY);

@@ -1,24 +1,12 @@
 package io.lineal.planner.deferral;
 
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.SourcePosition;
-import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;
-import io.lineal.planner.logical.ColumnRegistry;
-import io.lineal.planner.logical.Expressions;
-import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.LogicalNode.Aggregate;
-import io.lineal.planner.logical.LogicalNode.Filter;
-import io.lineal.planner.logical.LogicalNode.Join;
-import io.lineal.planner.logical.LogicalNode.RowLookup;
-import io.lineal.planner.logical.LogicalNode.SharedRead;
-import io.lineal.planner.logical.LogicalNode.SourceRead;
 import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Ordering;
-import io.lineal.planner.logical.PlanCopy;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
@@ -97,7 +85,8 @@ final class TieOrder {
     List<ColumnReference> values = Lists.map(deferred, context.registry()::createAlias);
     Map<ColumnReference, ColumnReference> replacements = Lists.zipToMap(deferred, values);
     return createOperator(
-        new TiedValues(context, partitionKeys, compared).addColumns(input, trace.findSourceColumns(deferred), values),
+        new TiedValues(context, partitionKeys, compared)
+            .addColumns(input, trace.findSourceColumns(deferred), values),
         Lists.map(tieColumns, column -> replacements.getOrDefault(column, column)),
         Lists.map(original.getColumns(), column -> replacements.getOrDefault(column, column)));
   }

@@ -50,7 +50,8 @@ record TiedValues(
     LogicalNode ties =
         new Filter(
             new Aggregate(counted.plan(), counted.mapColumns(comparedColumns), List.of(count)),
-            List.of(Expressions.createPredicate(">=", count.column(), Expressions.createBigint(2))));
+            List.of(
+                Expressions.createPredicate(">=", count.column(), Expressions.createBigint(2))));
     PlanCopy candidates = PlanCopy.create(rows, registry);
     List<ColumnReference> joinKeys =
         Lists.removeDuplicates(Lists.append(partitionKeys, input.getRowId()));

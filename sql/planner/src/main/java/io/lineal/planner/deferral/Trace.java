@@ -46,7 +46,10 @@ record Trace(
     GroupRow groupRow =
         node instanceof Aggregate aggregate ? GroupRow.chooseRow(aggregate, this, context) : null;
     Map<ColumnReference, ColumnReference> passed =
-        new LinkedHashMap<>(groupRow == null ? ColumnNeeds.findPassedColumns(node, inputIndex) : groupRow.passedColumns());
+        new LinkedHashMap<>(
+            groupRow == null
+                ? ColumnNeeds.findPassedColumns(node, inputIndex)
+                : groupRow.passedColumns());
     // The default rows need their ids, whether or not a column is deferred.
     if (passed.isEmpty() && !(node instanceof Project || node instanceof SharedRead)) {
       return null;
@@ -54,7 +57,11 @@ record Trace(
     passed.values().retainAll(sourceColumns.keySet());
     passed.replaceAll((_, column) -> sourceColumns.getOrDefault(column, column));
     Set<ColumnReference> examined = new HashSet<>(examinedColumns);
-    examined.addAll(findSourceColumns(groupRow == null ? ColumnNeeds.findExaminedColumns(node) : groupRow.findExaminedColumns()));
+    examined.addAll(
+        findSourceColumns(
+            groupRow == null
+                ? ColumnNeeds.findExaminedColumns(node)
+                : groupRow.findExaminedColumns()));
     boolean padsRows = ColumnNeeds.padsRows(node, inputIndex);
     Trace result =
         new Trace(
@@ -65,7 +72,9 @@ record Trace(
             isPadded || padsRows,
             isActive && !padsRows);
     // An aggregation has few rows or few columns, so only a wide one repays a lookup above it.
-    return groupRow == null || result.listDeferredColumns().stream().anyMatch(context::isWide) ? result : null;
+    return groupRow == null || result.listDeferredColumns().stream().anyMatch(context::isWide)
+        ? result
+        : null;
   }
 
   /**

@@ -118,7 +118,7 @@ final class PipelineQueryGenerator {
   }
 
   private String generateDivision(String column) {
-    return "int(1000 div (%s - %d))".formatted(column, random.nextInt(1500));
+    return "int(1000 div (%s - %d))".formatted(column, random.nextInt(800));
   }
 
   private String generateValue() {
@@ -272,11 +272,9 @@ final class PipelineQueryGenerator {
         selectColumns() + from + "QUALIFY row_number()" + window + " <= " + chooseText("1", "3"));
   }
 
-  /**
-   * Every result has the same types. It hides the sign of a zero, in which tied rows can differ.
-   */
+  /** Every result has the same types. */
   private String generateResult(String input) {
-    String all = selectColumns("cost", "c.cost + 0D") + " FROM " + input + " c";
+    String all = selectColumns() + " FROM " + input + " c";
     return switch (random.nextInt(8)) {
       case 0 ->
           "SELECT max(id) AS id, 'all' AS visitor, ts, channel, %s AS url, 0D AS cost, int(count(*)) AS code, salt, max(extra) AS extra FROM %s GROUP BY ALL"
