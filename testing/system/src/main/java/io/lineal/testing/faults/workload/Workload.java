@@ -313,6 +313,25 @@ public enum Workload {
     public Map<String, String> getSettings() {
       return LATE_ATTRIBUTION.getSettings();
     }
+  },
+
+  /** The same by day. Three stages evaluate the lookup, and must agree on its rows. */
+  ROUTED_ATTRIBUTION(
+      "", new Output(Kind.TAGGED, "", REALISTIC_ATTRIBUTION.getOutputs().getFirst().referenceQuery())) {
+    @Override
+    public String createScript(List<String> tables, long marker) {
+      return REALISTIC_ATTRIBUTION
+          .createScript(tables, marker)
+          .replace(
+              Kind.OVERWRITE.statementFormat.formatted(tables.getFirst()),
+              "CREATE OR REPLACE TABLE %s PARTITIONED BY (days(click_ts)) TBLPROPERTIES ('write.target-file-size-bytes' = '8000000') AS"
+                  .formatted(tables.getFirst()));
+    }
+
+    @Override
+    public Map<String, String> getSettings() {
+      return EXCEPTION_ATTRIBUTION.getSettings();
+    }
   };
 
   /** How an output is written, and whether it has attempt tags. */
