@@ -125,6 +125,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [upload-schedule](upload-schedule.md) | File sizes, concurrent uploads and the choice of server in a sharded bucket |
 | [no-guessed-types](no-guessed-types.md) | Refusing results that depend on a guessed type or layout |
 | [partitioned-writes](partitioned-writes.md) | Partition transforms and file sizes |
+| [routed-writes](routed-writes.md) | Partitioned and sorted writes without a second move of wide rows |
 | [portable-parquet-encodings](portable-parquet-encodings.md) | Encodings that older readers accept |
 | [request-limits](request-limits.md) | Pacing requests to a throttling store |
 | [segment-directory](segment-directory.md) | Versioned segment lists |

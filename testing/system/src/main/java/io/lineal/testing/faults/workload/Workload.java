@@ -317,7 +317,8 @@ public enum Workload {
 
   /** The same by day. Three stages evaluate the lookup, and must agree on its rows. */
   ROUTED_ATTRIBUTION(
-      "", new Output(Kind.TAGGED, "", REALISTIC_ATTRIBUTION.getOutputs().getFirst().referenceQuery())) {
+      "",
+      new Output(Kind.TAGGED, "", REALISTIC_ATTRIBUTION.getOutputs().getFirst().referenceQuery())) {
     @Override
     public String createScript(List<String> tables, long marker) {
       return REALISTIC_ATTRIBUTION
