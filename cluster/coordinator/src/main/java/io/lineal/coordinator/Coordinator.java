@@ -8,6 +8,7 @@ import io.lineal.client.Readiness;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.access.ClientTokens;
 import io.lineal.coordinator.commit.CommitTimeouts;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.Threads;
@@ -55,6 +56,11 @@ public final class Coordinator implements AutoCloseable {
   private final LocalJobService jobService;
 
   Coordinator(CoordinatorConfig config, Store store, StoreMetrics storeMetrics) {
+    this(config, store, storeMetrics, CoordinatorClock.SYSTEM);
+  }
+
+  Coordinator(
+      CoordinatorConfig config, Store store, StoreMetrics storeMetrics, CoordinatorClock clock) {
     this.storeMetrics = storeMetrics;
     // A malformed value must stop the start, not each later takeover.
     CommitTimeouts.readRenewalTimeout();
@@ -70,7 +76,8 @@ public final class Coordinator implements AutoCloseable {
             new CoordinatorMetrics(),
             new RejectedEntries(),
             ConcurrentHashMap.newKeySet(),
-            false);
+            false,
+            clock);
     try {
       controlServer =
           new ControlServer(config.controlAddress(), config.workerSecurity(), config.standalone());
@@ -88,7 +95,8 @@ public final class Coordinator implements AutoCloseable {
       closeActions.push(leadership::close);
       jobService = new LocalJobService(config, context, leadership);
       if (apiServer != null) {
-        apiServer.startServing(new Backend(ClusterIds.readOrCreateId(store, context.layout())));
+        apiServer.startServing(
+            new Backend(ClusterIds.readOrCreateId(store, context.layout())), clock);
       }
     } catch (RuntimeException e) {
       close();
@@ -201,7 +209,7 @@ public final class Coordinator implements AutoCloseable {
           leadership.listCoordinators().stream().map(ClusterStatus.CoordinatorStatus::url).toList(),
           clusterId,
           context.coordinatorId(),
-          System.currentTimeMillis(),
+          context.clock().readMillis(),
           null);
     }
 

@@ -7,7 +7,9 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.properties.HasName;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.lineal.table.catalog.CatalogProvider;
@@ -159,6 +161,21 @@ class ArchitectureTest {
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
         .callMethod(Instant.class, "now")
+        .check(CLASSES);
+  }
+
+  @Test
+  void coordinatorReadsTimeOnlyFromItsClock() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.lineal.coordinator..")
+        .and()
+        .haveNameNotMatching(".*\\.CoordinatorClock(\\$.*)?")
+        .should()
+        .accessTargetWhere(
+            JavaAccess.Predicates.target(
+                HasName.AndFullName.Predicates.fullNameMatching(
+                    "java\\.lang\\.System\\.(nanoTime|currentTimeMillis).*|java\\.time\\.\\w+\\.now.*")))
         .check(CLASSES);
   }
 

@@ -3,6 +3,7 @@ package io.lineal.coordinator.cleanup;
 import com.google.common.cache.CacheBuilder;
 import io.lineal.client.JobState;
 import io.lineal.coordinator.commit.CommitTimeouts;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.JobHistory;
@@ -58,14 +59,23 @@ public final class CleanupTasks {
               .asMap());
 
   public CleanupTasks(LeaderContext context) {
-    this(context.store(), context.layout(), context.metrics(), new CommitTimeouts());
+    this(
+        context.store(),
+        context.layout(),
+        context.metrics(),
+        new CommitTimeouts(context.clock()),
+        context.clock());
   }
 
   public CleanupTasks(
-      Store store, StateLayout layout, CoordinatorMetrics metrics, CommitTimeouts timeouts) {
+      Store store,
+      StateLayout layout,
+      CoordinatorMetrics metrics,
+      CommitTimeouts timeouts,
+      CoordinatorClock clock) {
     this.store = store;
     this.timeouts = timeouts;
-    this.originalState = new OriginalState(store, layout.rootUri());
+    this.originalState = new OriginalState(store, layout.rootUri(), clock);
     this.history = new JobHistory(store, layout);
     this.metrics = metrics;
   }

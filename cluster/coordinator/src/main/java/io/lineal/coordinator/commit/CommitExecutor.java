@@ -1,5 +1,6 @@
 package io.lineal.coordinator.commit;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.term.EventLoop;
 import io.lineal.coordinator.term.LeaderContext;
 import io.lineal.coordinator.term.LeaderTerm;
@@ -32,6 +33,7 @@ public final class CommitExecutor {
   /** A call to a hung mount never fails, so the tables of a longer commit step are probed. */
   private static final Duration SLOW_STEP_DURATION = Duration.ofSeconds(10);
 
+  private final CoordinatorClock clock;
   private final EventLoop events;
   private final TransactionTasks transactionTasks;
   private final ViewTransactions viewTransactions;
@@ -55,6 +57,7 @@ public final class CommitExecutor {
       ViewTransactions viewTransactions,
       CommitTimeouts timeouts,
       Runnable leadershipCheck) {
+    this.clock = context.clock();
     this.executors = new ServerExecutors(term, 16);
     this.events = events;
     this.viewTransactions = viewTransactions;
@@ -63,11 +66,12 @@ public final class CommitExecutor {
     this.context = context;
     this.timeouts = timeouts;
     this.leadershipCheck = leadershipCheck;
-    this.volumeTasks = new VolumeTasks(context.store(), context.layout().rootUri(), timeouts);
+    this.volumeTasks =
+        new VolumeTasks(context.store(), context.layout().rootUri(), timeouts, clock);
     // The placeholders expire by the wall clock, which may lag.
     this.placeholderSweeper =
         new PlaceholderSweeper(
-            term, context.store(), CatalogClient.PLACEHOLDER_RETENTION.plusSeconds(5));
+            term, context.store(), CatalogClient.PLACEHOLDER_RETENTION.plusSeconds(5), clock);
   }
 
   public void checkVolumes(Command.CheckVolumes check) {
@@ -145,17 +149,17 @@ public final class CommitExecutor {
   public @Nullable WriteFailure findRecentWriteFailure() {
     WriteFailure failure = lastWriteFailure.get();
     return failure != null
-            && System.nanoTime() - failure.timeNanos() < WRITE_FAILURE_RETENTION.toNanos()
+            && clock.readNanos() - failure.timeNanos() < WRITE_FAILURE_RETENTION.toNanos()
         ? failure
         : runningSteps.values().stream()
-            .filter(step -> System.nanoTime() - step.timeNanos() > SLOW_STEP_DURATION.toNanos())
+            .filter(step -> clock.readNanos() - step.timeNanos() > SLOW_STEP_DURATION.toNanos())
             .findAny()
             .orElse(null);
   }
 
   /** Lets a standby that can write the warehouse take over. */
   public void recordMissingMount(String warehouseUri) {
-    lastWriteFailure.set(new WriteFailure(List.of(warehouseUri), false, System.nanoTime()));
+    lastWriteFailure.set(new WriteFailure(List.of(warehouseUri), false, clock.readNanos()));
   }
 
   private void executeCommitTask(
@@ -167,7 +171,7 @@ public final class CommitExecutor {
   private Event runWriteStep(JobSubmission job, boolean isFirstStep, Supplier<Event> step) {
     List<TableTarget> targets = job.listTargets();
     List<String> tableUris = ServerExecutors.listDirectoryUris(targets);
-    runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, System.nanoTime()));
+    runningSteps.put(Thread.currentThread(), new WriteFailure(tableUris, false, clock.readNanos()));
     Event event;
     try {
       event = step.get();
@@ -182,7 +186,7 @@ public final class CommitExecutor {
           isFirstStep
               && targets.stream().noneMatch(TableTarget::existedAtSubmit)
               && job.plan().volumes().stream().anyMatch(volume -> volume.id() == null);
-      lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, System.nanoTime()));
+      lastWriteFailure.set(new WriteFailure(tableUris, isFirstWrite, clock.readNanos()));
     } else if (event instanceof Event.VolumesChecked
         || event instanceof Event.TransactionCommitted) {
       lastWriteFailure.updateAndGet(

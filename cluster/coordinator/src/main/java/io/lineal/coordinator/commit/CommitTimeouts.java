@@ -1,5 +1,6 @@
 package io.lineal.coordinator.commit;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.time.Duration;
@@ -19,15 +20,17 @@ public final class CommitTimeouts {
   /** Every leader waits for at least the timeout divided by this. */
   private static final int MIN_TIMEOUT_DIVISOR = 10;
 
+  private final CoordinatorClock clock;
   private final Duration renewalTimeout = readRenewalTimeout();
   private final Map<String, Long> firstFailureNanosByJob = new ConcurrentHashMap<>();
   private final Duration blockedTimeout;
 
-  public CommitTimeouts() {
-    this(BLOCKED_TIMEOUT);
+  public CommitTimeouts(CoordinatorClock clock) {
+    this(BLOCKED_TIMEOUT, clock);
   }
 
-  CommitTimeouts(Duration blockedTimeout) {
+  CommitTimeouts(Duration blockedTimeout, CoordinatorClock clock) {
+    this.clock = clock;
     this.blockedTimeout = blockedTimeout;
   }
 
@@ -38,7 +41,7 @@ public final class CommitTimeouts {
 
   /** {@code earlierTime} is how long the commit had been blocked when this leader took it over. */
   boolean recordFailure(String jobId, ErrorCode code, Duration earlierTime) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.readNanos();
     Duration timeout = code == ErrorCode.ACCESS_DENIED ? renewalTimeout : blockedTimeout;
     return nowNanos - firstFailureNanosByJob.computeIfAbsent(jobId, _ -> nowNanos)
         >= Math.max(timeout.minus(earlierTime).toNanos(), timeout.toNanos() / MIN_TIMEOUT_DIVISOR);

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.commit;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.CatalogChange;
@@ -25,7 +26,12 @@ final class NameClaims {
 
   private record Claim(List<CatalogChange> changes, long startNanos) {}
 
+  private final CoordinatorClock clock;
   private final Map<String, Claim> claimsByJobId = new HashMap<>();
+
+  NameClaims(CoordinatorClock clock) {
+    this.clock = clock;
+  }
 
   /**
    * Runs {@code check}, and claims the names of {@code changes} until {@link #removeJob}.
@@ -54,7 +60,7 @@ final class NameClaims {
 
   /** Returns null if the job has the claim, and otherwise the id of a job that prevents it. */
   private synchronized @Nullable String tryClaim(String jobId, List<CatalogChange> changes) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.readNanos();
     claimsByJobId.values().removeIf(claim -> nowNanos - claim.startNanos() > TIMEOUT.toNanos());
     for (Map.Entry<String, Claim> other : claimsByJobId.entrySet()) {
       if (!other.getKey().equals(jobId) && hasConflict(changes, other.getValue().changes())) {

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.commit;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.term.LeaderTerm;
 import io.lineal.core.table.CatalogChange;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  * expired. Those that are left at the term's end are deleted by a later change in their namespace.
  */
 final class PlaceholderSweeper {
+  private final CoordinatorClock clock;
   private final LeaderTerm term;
   private final Store store;
   private final Duration retention;
@@ -23,7 +25,8 @@ final class PlaceholderSweeper {
   /** One thread suffices, because the sweeps become due in their order. */
   private final ExecutorService executor;
 
-  PlaceholderSweeper(LeaderTerm term, Store store, Duration retention) {
+  PlaceholderSweeper(LeaderTerm term, Store store, Duration retention, CoordinatorClock clock) {
+    this.clock = clock;
     this.term = term;
     this.store = store;
     this.retention = retention;
@@ -37,11 +40,11 @@ final class PlaceholderSweeper {
     if (warehouseUri == null || changes.isEmpty()) {
       return;
     }
-    long dueNanos = System.nanoTime() + retention.toNanos();
+    long dueNanos = clock.readNanos() + retention.toNanos();
     term.executeBlockingTask(
         executor,
         () -> {
-          TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+          TimeUnit.NANOSECONDS.sleep(dueNanos - clock.readNanos());
           Threads.runLoggingFailure(
               () ->
                   CatalogRegistry.openCatalog(store, warehouseUri)

@@ -1,6 +1,7 @@
 package io.lineal.coordinator.commit;
 
 import com.google.common.base.Suppliers;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.term.HeapExhaustionGuard;
@@ -52,6 +53,7 @@ public final class TransactionTasks {
       Supplier<TransactionRecord> record,
       AtomicInteger attemptCount) {}
 
+  private final CoordinatorClock clock;
   private final LeaderContext context;
   private final Predicate<JobIdentity> isOwnerAlive;
   private final CommitTimeouts timeouts;
@@ -60,7 +62,7 @@ public final class TransactionTasks {
   /** Only the event thread may call it. */
   private final Supplier<ConcurrentJobs> runningJobs;
 
-  private final NameClaims nameClaims = new NameClaims();
+  private final NameClaims nameClaims;
   private final Map<String, OpenTransaction> transactionsByJobId = new ConcurrentHashMap<>();
 
   public TransactionTasks(
@@ -69,6 +71,8 @@ public final class TransactionTasks {
       CommitTimeouts timeouts,
       ManifestPrefetcher manifestPrefetcher,
       Supplier<ConcurrentJobs> runningJobs) {
+    this.clock = context.clock();
+    nameClaims = new NameClaims(clock);
     this.runningJobs = runningJobs;
     this.manifestPrefetcher = manifestPrefetcher;
     this.context = context;
@@ -144,7 +148,7 @@ public final class TransactionTasks {
     Duration earlierTime = Duration.ofMillis(command.blockedMillis());
     TransactionOwner owner =
         new TransactionOwner(
-            OwnerLiveness.createContext(store, isOwnerAlive),
+            OwnerLiveness.createContext(store, isOwnerAlive, clock),
             command.getUri(),
             TransactionOwner.History.describeLog(command.isResumed(), command.isInherited()),
             failure -> timeouts.recordFailure(jobId, failure.getCode(), earlierTime));
@@ -213,7 +217,7 @@ public final class TransactionTasks {
     return new TransactionRecord(
         JobIdentities.identifyJob(job, context.layout().rootUri()),
         command.index(),
-        System.currentTimeMillis(),
+        clock.readMillis(),
         digestOutputs(command),
         command.updates().stream()
             .map(

@@ -55,7 +55,9 @@ public final class ViewTransactions {
   private ViewTransaction createTransaction(JobSubmission job) {
     return new ViewTransaction(
         OwnerLiveness.createContext(
-            new VolumeGuard(context.store()).guardVolumes(job.plan().volumes()), isOwnerAlive),
+            new VolumeGuard(context.store()).guardVolumes(job.plan().volumes()),
+            isOwnerAlive,
+            context.clock()),
         JobIdentities.identifyJob(job, context.layout().rootUri()),
         PlanScans.listScans(job.plan()),
         new ViewAccess(

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.commit;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.log.OriginalState;
 import io.lineal.coordinator.term.JobLogger;
 import io.lineal.core.error.ErrorCode;
@@ -15,9 +16,9 @@ final class VolumeTasks {
   private final OriginalState originalState;
   private final CommitTimeouts timeouts;
 
-  VolumeTasks(Store store, String stateUri, CommitTimeouts timeouts) {
+  VolumeTasks(Store store, String stateUri, CommitTimeouts timeouts, CoordinatorClock clock) {
     this.volumes = new VolumeGuard(store);
-    this.originalState = new OriginalState(store, stateUri);
+    this.originalState = new OriginalState(store, stateUri, clock);
     this.timeouts = timeouts;
   }
 

@@ -48,11 +48,11 @@ public final class Threads {
 
   /** Shuts the executors down, and waits for them up to SHUTDOWN_TIMEOUT in total. */
   public static void awaitShutdown(List<? extends ExecutorService> executors) {
-    long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
+    long deadlineNanos = CoordinatorClock.SYSTEM.readNanos() + SHUTDOWN_TIMEOUT.toNanos();
     for (ExecutorService executor : executors) {
       executor.shutdown();
       if (!Uninterruptibles.awaitTerminationUninterruptibly(
-          executor, Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+          executor, Duration.ofNanos(deadlineNanos - CoordinatorClock.SYSTEM.readNanos()))) {
         LOG.log(Level.WARNING, "Continuing without the blocked threads of " + executor);
       }
     }

@@ -2,6 +2,7 @@ package io.lineal.coordinator.election;
 
 import com.google.common.collect.Sets;
 import io.lineal.client.ClusterStatus;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.CoordinatorRegistration;
 import io.lineal.coordinator.common.Threads;
@@ -43,6 +44,7 @@ public final class ElectedLeadership implements Leadership {
 
   private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(10);
 
+  private final CoordinatorClock clock;
   private final CoordinatorConfig config;
   private final LeaderContext context;
   private final ControlServer controlServer;
@@ -53,8 +55,8 @@ public final class ElectedLeadership implements Leadership {
   private final ScheduledExecutorService expiryExecutor = Threads.createScheduledExecutor("expiry");
   private final ScheduledExecutorService probeExecutor = Threads.createScheduledExecutor("probe");
   private final ScheduledExecutorService followExecutor = Threads.createScheduledExecutor("follow");
-  private final IdleHeartbeats heartbeats = new IdleHeartbeats();
-  private final IdleSchedule pollSchedule = new IdleSchedule();
+  private final IdleHeartbeats heartbeats;
+  private final IdleSchedule pollSchedule;
   private final WriteProbe writeProbe;
   private volatile @Nullable Leader leader;
   private volatile String leaderId = "";
@@ -65,17 +67,21 @@ public final class ElectedLeadership implements Leadership {
       LeaderContext context,
       ControlServer controlServer,
       @Nullable String url) {
+    this.clock = context.clock();
+    heartbeats = new IdleHeartbeats(clock);
+    pollSchedule = new IdleSchedule(clock);
     this.config = config;
     this.context = context;
     this.controlServer = controlServer;
     this.url = url;
     this.peers = new PeerDirectory(context.store(), context.layout().getPresenceDirectory());
-    this.writeProbe = new WriteProbe(context.store(), context.coordinatorId());
+    this.writeProbe = new WriteProbe(context.store(), context.coordinatorId(), clock);
     this.publisher =
         new RegistrationPublisher(
             context.store(),
             context.layout().getPresenceUri(context.coordinatorId()),
-            this::createPresence);
+            this::createPresence,
+            clock);
   }
 
   /** Fails at once if the store is unusable; later failures are retried. */
@@ -309,7 +315,7 @@ public final class ElectedLeadership implements Leadership {
   private void expireHistory() {
     Leader current = leader;
     if (current != null) {
-      current.getHistory().expireObjects(config.historyRetention());
+      current.getHistory().expireObjects(config.historyRetention(), clock);
     }
   }
 

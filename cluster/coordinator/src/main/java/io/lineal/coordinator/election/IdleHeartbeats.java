@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.CoordinatorRegistration;
 import io.lineal.coordinator.leader.ControlServer;
 import io.lineal.coordinator.term.TermActivity;
@@ -33,12 +34,18 @@ final class IdleHeartbeats {
   private static final Duration LEASE = PeerDirectory.POLL_INTERVAL;
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(2);
 
+  private final CoordinatorClock clock;
   private final Map<String, Follower> followers = new ConcurrentHashMap<>();
-  private volatile long leaseEndNanos = System.nanoTime();
+  private volatile long leaseEndNanos;
+
+  IdleHeartbeats(CoordinatorClock clock) {
+    this.clock = clock;
+    leaseEndNanos = clock.readNanos();
+  }
 
   /** As a standby, returns whether the leader has just said that the cluster is idle. */
   boolean isLeaderIdle() {
-    return System.nanoTime() - leaseEndNanos < 0;
+    return clock.readNanos() - leaseEndNanos < 0;
   }
 
   /**
@@ -46,7 +53,7 @@ final class IdleHeartbeats {
    * so many workers that it would take over.
    */
   boolean areAllFollowing(Set<String> peerIds, int workerCount) {
-    followers.values().removeIf(peer -> System.nanoTime() - peer.queryNanos() > LEASE.toNanos());
+    followers.values().removeIf(peer -> clock.readNanos() - peer.queryNanos() > LEASE.toNanos());
     return followers.keySet().equals(peerIds)
         && followers.values().stream()
             .noneMatch(peer -> TakeoverPolicy.isOutnumbered(workerCount, peer.workerCount()));
@@ -58,7 +65,7 @@ final class IdleHeartbeats {
     try {
       while (true) {
         Query query = channel.receiveMessage(Query.class);
-        followers.put(query.coordinatorId(), new Follower(query.workerCount(), System.nanoTime()));
+        followers.put(query.coordinatorId(), new Follower(query.workerCount(), clock.readNanos()));
         activity.awaitActivity(INTERVAL);
         channel.sendMessage(new Reply(isIdle.getAsBoolean()));
       }
@@ -88,12 +95,12 @@ final class IdleHeartbeats {
           current = leaderFinder.get()) {
         channel.sendMessage(query.get());
         boolean isIdle = channel.receiveMessage(Reply.class).isIdle();
-        leaseEndNanos = System.nanoTime() + (isIdle ? LEASE.toNanos() : 0);
+        leaseEndNanos = clock.readNanos() + (isIdle ? LEASE.toNanos() : 0);
       }
     } catch (IOException _) {
       // The polls of the store decide whether the leader has failed.
     } finally {
-      leaseEndNanos = System.nanoTime();
+      leaseEndNanos = clock.readNanos();
     }
   }
 }

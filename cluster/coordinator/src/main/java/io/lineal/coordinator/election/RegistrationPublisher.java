@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.CoordinatorRegistration;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.common.Threads;
@@ -17,15 +18,21 @@ import java.util.function.Supplier;
 public final class RegistrationPublisher implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(RegistrationPublisher.class.getName());
 
+  private final CoordinatorClock clock;
   private final Store store;
   private final String uri;
   private final LongFunction<CoordinatorRegistration> presenceFactory;
   private final ScheduledExecutorService executor = Threads.createScheduledExecutor("presence");
-  private final IdleSchedule schedule = new IdleSchedule();
+  private final IdleSchedule schedule;
   private long sequence;
 
   public RegistrationPublisher(
-      Store store, String uri, LongFunction<CoordinatorRegistration> presenceFactory) {
+      Store store,
+      String uri,
+      LongFunction<CoordinatorRegistration> presenceFactory,
+      CoordinatorClock clock) {
+    this.clock = clock;
+    schedule = new IdleSchedule(clock);
     this.store = store;
     this.uri = uri;
     this.presenceFactory = presenceFactory;

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.election;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.term.WriteFailure;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -39,6 +40,7 @@ final class WriteProbe {
   private static final int PROBE_BYTES = 1024;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
+  private final CoordinatorClock clock;
   private final Store store;
   private final VolumeGuard volumeGuard;
   private final String fileName;
@@ -46,11 +48,12 @@ final class WriteProbe {
   private volatile @Nullable RunningProbe runningProbe;
   private volatile int successCount;
 
-  WriteProbe(Store store, String coordinatorId) {
-    this(store, coordinatorId, new VolumeGuard(store));
+  WriteProbe(Store store, String coordinatorId, CoordinatorClock clock) {
+    this(store, coordinatorId, new VolumeGuard(store), clock);
   }
 
-  WriteProbe(Store store, String coordinatorId, VolumeGuard volumeGuard) {
+  WriteProbe(Store store, String coordinatorId, VolumeGuard volumeGuard, CoordinatorClock clock) {
+    this.clock = clock;
     this.volumeGuard = volumeGuard;
     this.store = store;
     this.fileName = JobLayout.WRITE_PROBE_PREFIX + coordinatorId;
@@ -75,7 +78,7 @@ final class WriteProbe {
 
   @Nullable UnwritableDirectory findUnwritableDirectory() {
     RunningProbe probe = runningProbe;
-    return probe != null && System.nanoTime() - probe.startNanos() > PROBE_TIMEOUT.toNanos()
+    return probe != null && clock.readNanos() - probe.startNanos() > PROBE_TIMEOUT.toNanos()
         ? new UnwritableDirectory(probe.tableUri(), false)
         : unwritableDirectory;
   }
@@ -85,7 +88,7 @@ final class WriteProbe {
   }
 
   private @Nullable UnwritableDirectory probeTable(String tableUri, boolean mayBeEmpty) {
-    runningProbe = new RunningProbe(tableUri, System.nanoTime());
+    runningProbe = new RunningProbe(tableUri, clock.readNanos());
     try {
       UnwritableDirectory directory =
           new UnwritableDirectory(selectDirectory(tableUri), mayBeEmpty);

@@ -8,6 +8,7 @@ import io.lineal.client.JobMetadata;
 import io.lineal.client.JobPage;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
@@ -248,8 +249,8 @@ public final class JobHistory {
   }
 
   /** Deletes the jobs, keys and jars that were written more than {@code retention} ago. */
-  public void expireObjects(Duration retention) {
-    long nowMillis = System.currentTimeMillis();
+  public void expireObjects(Duration retention, CoordinatorClock clock) {
+    long nowMillis = clock.readMillis();
     // A key is older than its job and is deleted first, so that it never names a deleted job.
     deleteOlderObjects(layout.getSubmissionKeyDirectory(), nowMillis - retention.toMillis());
     for (String uri :

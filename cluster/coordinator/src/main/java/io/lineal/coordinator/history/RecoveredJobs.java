@@ -2,6 +2,7 @@ package io.lineal.coordinator.history;
 
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
@@ -33,7 +34,11 @@ public final class RecoveredJobs {
       context.recoveryListener().accept(job.transactionUris().getLast());
     }
     return describeJob(
-        context.store(), job, submissionKey, uri -> new Transaction(context, uri).finish());
+        context.store(),
+        job,
+        submissionKey,
+        context.clockMillis().getAsLong(),
+        uri -> new Transaction(context, uri).finish());
   }
 
   /**
@@ -51,6 +56,7 @@ public final class RecoveredJobs {
             store,
             job,
             formatUnknownKey(Objects.requireNonNull(job.keyDigest())),
+            CoordinatorClock.SYSTEM.readMillis(),
             _ -> new Outcome(Outcome.State.ABORTED, List.of(), List.of()));
     return record.status().releasesKey() ? null : record;
   }
@@ -62,9 +68,12 @@ public final class RecoveredJobs {
 
   /** {@code finisher} returns the outcome of a transaction that has none. */
   private static JobRecord describeJob(
-      Store store, JobIdentity job, String submissionKey, Function<String, Outcome> finisher) {
+      Store store,
+      JobIdentity job,
+      String submissionKey,
+      long timeMillis,
+      Function<String, Outcome> finisher) {
     List<JobStatus.Output> outputs = new ArrayList<>();
-    long timeMillis = System.currentTimeMillis();
     int committedCount = 0;
     for (String uri : job.transactionUris()) {
       TransactionDirectory directory = new TransactionDirectory(store, uri);

@@ -8,6 +8,7 @@ import io.lineal.client.JobService;
 import io.lineal.client.Readiness;
 import io.lineal.client.ResultJson;
 import io.lineal.client.TokenProof;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -33,18 +34,20 @@ final class ApiRoutes {
           "svg", "image/svg+xml",
           "yaml", "application/yaml");
 
+  private final CoordinatorClock clock;
   private final ApiBackend backend;
   private final BodyBudget bodyBudget = new BodyBudget(Runtime.getRuntime().maxMemory());
   private final RequestGuard guard;
 
-  ApiRoutes(ApiBackend backend, RequestGuard guard) {
+  ApiRoutes(ApiBackend backend, RequestGuard guard, CoordinatorClock clock) {
+    this.clock = clock;
     this.guard = guard;
     this.backend = backend;
   }
 
   List<Route> createRoutes() {
     return List.of(
-        new Route("POST", API + "/jobs", Access.TOKEN, new SubmitRoute(backend, bodyBudget)),
+        new Route("POST", API + "/jobs", Access.TOKEN, new SubmitRoute(backend, bodyBudget, clock)),
         new Route("GET", API + "/jobs", Access.TOKEN, this::listJobs),
         new Route("GET", API + "/job-search", Access.TOKEN, this::searchJobs),
         new Route("GET", JOB, Access.TOKEN, this::waitForJob),

@@ -2,6 +2,7 @@ package io.lineal.coordinator.http;
 
 import io.lineal.client.ApiError;
 import io.lineal.coordinator.access.ClientTokens;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -44,8 +45,8 @@ public final class ApiServer implements AutoCloseable {
     return url;
   }
 
-  public void startServing(ApiBackend backend) {
-    List<Route> routes = new ApiRoutes(backend, guard).createRoutes();
+  public void startServing(ApiBackend backend, CoordinatorClock clock) {
+    List<Route> routes = new ApiRoutes(backend, guard, clock).createRoutes();
     server.startServing(exchange -> serveRequest(exchange, routes, backend));
   }
 

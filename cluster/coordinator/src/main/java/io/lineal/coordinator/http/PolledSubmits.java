@@ -1,5 +1,6 @@
 package io.lineal.coordinator.http;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import java.time.Duration;
@@ -22,7 +23,12 @@ final class PolledSubmits {
    */
   record Submit(CompletableFuture<String> jobId, AtomicLong requestNanos) {}
 
+  private final CoordinatorClock clock;
   private final SequencedMap<String, Submit> submitsByDigest = new LinkedHashMap<>();
+
+  PolledSubmits(CoordinatorClock clock) {
+    this.clock = clock;
+  }
 
   synchronized void addSubmit(String requestDigest, Submit submit) {
     submitsByDigest.putLast(requestDigest, submit);
@@ -37,7 +43,7 @@ final class PolledSubmits {
    */
   synchronized @Nullable Submit takeSubmit(String requestDigest) {
     Submit submit = submitsByDigest.remove(requestDigest);
-    if (submit == null || System.nanoTime() - submit.requestNanos().get() > RETENTION.toNanos()) {
+    if (submit == null || clock.readNanos() - submit.requestNanos().get() > RETENTION.toNanos()) {
       return null;
     }
     if (submit.jobId().isCompletedExceptionally()
@@ -45,7 +51,7 @@ final class PolledSubmits {
         && (error.getCode() == ErrorCode.CANCELLED || error.getCode() == ErrorCode.NOT_LEADER)) {
       return null;
     }
-    submit.requestNanos().set(System.nanoTime());
+    submit.requestNanos().set(clock.readNanos());
     return submit;
   }
 }

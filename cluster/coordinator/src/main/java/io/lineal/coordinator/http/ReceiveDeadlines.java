@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.ConnectionMetaData;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.NanoTime;
 import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
@@ -41,7 +42,7 @@ final class ReceiveDeadlines implements Connection.Listener {
   }
 
   void recordHeaders(Request request, boolean hasBody) {
-    Duration remaining = timeout.minusNanos(System.nanoTime() - request.getBeginNanoTime());
+    Duration remaining = timeout.minusNanos(NanoTime.since(request.getBeginNanoTime()));
     replaceDeadline(
         request, hasBody ? scheduleClose(getConnection(request), remaining) : NO_DEADLINE);
   }

@@ -5,6 +5,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.access.Caller;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.common.Threads;
@@ -35,14 +36,17 @@ final class SubmitRoute implements Route.Handler {
   private record Poll(
       String digest, PolledSubmits.Submit submit, @Nullable CompletableFuture<JobStatus> status) {}
 
+  private final CoordinatorClock clock;
   private final ApiBackend backend;
   private final BodyBudget bodyBudget;
-  private final PolledSubmits polledSubmits = new PolledSubmits();
+  private final PolledSubmits polledSubmits;
 
   /** Retained, because a delayed request can arrive after its withdrawal. */
   private final SequencedSet<Long> withdrawnSubmitIds = new LinkedHashSet<>();
 
-  SubmitRoute(ApiBackend backend, BodyBudget bodyBudget) {
+  SubmitRoute(ApiBackend backend, BodyBudget bodyBudget, CoordinatorClock clock) {
+    this.clock = clock;
+    polledSubmits = new PolledSubmits(clock);
     this.bodyBudget = bodyBudget;
     this.backend = backend;
   }
@@ -57,7 +61,7 @@ final class SubmitRoute implements Route.Handler {
             exchange.sendJson(
                 200,
                 Futures.awaitResult(
-                    startSubmit(exchange, request, new AtomicLong(System.nanoTime()))));
+                    startSubmit(exchange, request, new AtomicLong(clock.readNanos()))));
           });
       return;
     }
@@ -107,7 +111,7 @@ final class SubmitRoute implements Route.Handler {
     if (release == null) {
       return null;
     }
-    AtomicLong requestNanos = new AtomicLong(System.nanoTime());
+    AtomicLong requestNanos = new AtomicLong(clock.readNanos());
     CompletableFuture<JobStatus> status =
         startSubmit(exchange, request, requestNanos).whenComplete((_, _) -> release.run());
     return new Poll(
@@ -145,7 +149,7 @@ final class SubmitRoute implements Route.Handler {
           if (isWithdrawn(submitId)) {
             throw new LinealException(ErrorCode.CANCELLED, "The submit was withdrawn");
           }
-          if (Duration.ofNanos(System.nanoTime() - requestNanos.get()).toMillis() > timeoutMillis) {
+          if (Duration.ofNanos(clock.readNanos() - requestNanos.get()).toMillis() > timeoutMillis) {
             throw new LinealException(
                 ErrorCode.CANCELLED, "Planning exceeded planning_timeout_millis=" + timeoutMillis);
           }

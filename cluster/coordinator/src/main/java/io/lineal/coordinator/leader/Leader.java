@@ -8,6 +8,7 @@ import io.lineal.coordinator.commit.CommitExecutor;
 import io.lineal.coordinator.commit.CommitTimeouts;
 import io.lineal.coordinator.commit.TransactionTasks;
 import io.lineal.coordinator.commit.ViewTransactions;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
@@ -63,6 +64,7 @@ public final class Leader implements AutoCloseable {
   /** Less than the silence after which a standby replaces a paused leader. */
   private static final Duration MAX_CONFIRMATION_AGE = Duration.ofSeconds(1);
 
+  private final CoordinatorClock clock;
   private final long epoch;
   private final LeaderTerm term;
   private final CommitExecutor commitExecutor;
@@ -80,7 +82,7 @@ public final class Leader implements AutoCloseable {
   private final SplitListStore splitManifests;
 
   private final CleanupTasks cleanupTasks;
-  private final TermActivity activity = new TermActivity();
+  private final TermActivity activity;
   private final Map<String, Long> planningCpuNanos = new ConcurrentHashMap<>();
 
   /** Only the event thread uses it. */
@@ -95,6 +97,8 @@ public final class Leader implements AutoCloseable {
 
   public Leader(
       LeaderContext context, FencedLog log, ReservedRecord stopRecord, Scheduler scheduler) {
+    this.clock = context.clock();
+    activity = new TermActivity(clock);
     this.epoch = log.getEpoch();
     this.term = new LeaderTerm(epoch);
     this.loopExecutor = term.createExecutor("leader", 3);
@@ -106,8 +110,8 @@ public final class Leader implements AutoCloseable {
                 .getNanos());
     this.rejectedEntries = context.rejectedEntries();
     this.history = new JobHistory(context.store(), context.layout());
-    this.planningGuard = new PlanningGuard(context.store(), context.layout());
-    this.events = new EventLoop(scheduler, context.metrics(), activity);
+    this.planningGuard = new PlanningGuard(context.store(), context.layout(), clock);
+    this.events = new EventLoop(scheduler, context.metrics(), activity, clock);
     this.jobs = new JobQueries(term, events, history);
     this.cleanupTasks = new CleanupTasks(context);
     this.cleanupExecutor = new CleanupExecutor(term, events, cleanupTasks);
@@ -115,7 +119,8 @@ public final class Leader implements AutoCloseable {
         new FullStoreRecovery(
             stopRecord,
             () -> runQuery((state, _) -> state.getRunningSubmissions()),
-            cleanupExecutor::cleanStoppedJob);
+            cleanupExecutor::cleanStoppedJob,
+            clock);
     this.logWriter = new LogWriter(log, recovery, context, activity, events::postEvent);
     this.splitManifests =
         new SplitListStore(
@@ -125,7 +130,8 @@ public final class Leader implements AutoCloseable {
                 runQuery(
                     (state, _) ->
                         JobQueries.streamRunningJobIds(state).collect(Collectors.toSet())),
-            this::checkLeadership);
+            this::checkLeadership,
+            clock);
     this.revisionExecutor =
         new RevisionExecutor(
             term, context.store(), planningGuard, splitManifests, events::postEvent);
@@ -138,7 +144,7 @@ public final class Leader implements AutoCloseable {
     this.connections = new WorkerConnections(events::postEvent, manifestPrefetcher);
     this.context = context;
     // Shared, so that stopping a job whose volume has timed out does not wait again.
-    CommitTimeouts timeouts = new CommitTimeouts();
+    CommitTimeouts timeouts = new CommitTimeouts(clock);
     TransactionTasks transactionTasks =
         new TransactionTasks(
             context,
@@ -213,10 +219,10 @@ public final class Leader implements AutoCloseable {
    * after a pause or in a quiet term.
    */
   public void awaitRecentConfirmation() {
-    long startNanos = System.nanoTime();
+    long startNanos = clock.readNanos();
     long limitNanos = MAX_CONFIRMATION_AGE.toNanos();
     while (startNanos - logWriter.getConfirmationNanos() > limitNanos
-        && System.nanoTime() - startNanos < limitNanos) {
+        && clock.readNanos() - startNanos < limitNanos) {
       logWriter.requestConfirmation();
       if (awaitEnd(Duration.ofMillis(2)) != null) {
         return;
@@ -317,7 +323,7 @@ public final class Leader implements AutoCloseable {
     return job.stateUri().equals(context.layout().rootUri())
         ? runQuery(
             (state, _) -> JobQueries.streamRunningJobIds(state).anyMatch(job.jobId()::equals))
-        : OwnerLiveness.isOwnerAlive(context.store(), job);
+        : OwnerLiveness.isOwnerAlive(context.store(), job, clock);
   }
 
   /** One query, so that no worker is both registered and lost. */

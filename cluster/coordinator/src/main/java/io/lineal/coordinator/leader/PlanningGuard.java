@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.term.HeapExhaustionGuard;
@@ -21,12 +22,14 @@ public final class PlanningGuard {
   /** A client resends within minutes. A later submit may have other tables or a larger heap. */
   private static final Duration MARKER_LIFETIME = Duration.ofHours(1);
 
+  private final CoordinatorClock clock;
   private final Store store;
   private final String directoryUri;
   private final Set<String> markerUris = ConcurrentHashMap.newKeySet();
   private volatile boolean isListed;
 
-  PlanningGuard(Store store, StateLayout layout) {
+  PlanningGuard(Store store, StateLayout layout, CoordinatorClock clock) {
+    this.clock = clock;
     this.store = store;
     this.directoryUri = layout.getPlanningMarkerDirectory();
   }
@@ -47,7 +50,7 @@ public final class PlanningGuard {
   }
 
   private void listMarkers() {
-    long minTimeMillis = System.currentTimeMillis() - MARKER_LIFETIME.toMillis();
+    long minTimeMillis = clock.readMillis() - MARKER_LIFETIME.toMillis();
     for (Store.ObjectInfo marker : store.listObjects(directoryUri)) {
       if (marker.modifiedTimeMillis() < minTimeMillis) {
         store.deleteObjects(List.of(marker.uri()));

@@ -1,6 +1,7 @@
 package io.lineal.coordinator.log;
 
 import io.lineal.client.JobState;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
@@ -22,15 +23,19 @@ import java.util.function.Supplier;
 public final class FullStoreRecovery {
   private static final Duration RENEWAL_RETRY_DELAY = Duration.ofMinutes(1);
 
+  private final CoordinatorClock clock;
   private final ReservedRecord stopRecord;
   private final Supplier<List<JobSubmission>> runningJobs;
   private final Consumer<EndedJob> cleaner;
-  private long nextRenewalNanos = System.nanoTime();
+  private long nextRenewalNanos;
 
   public FullStoreRecovery(
       ReservedRecord stopRecord,
       Supplier<List<JobSubmission>> runningJobs,
-      Consumer<EndedJob> cleaner) {
+      Consumer<EndedJob> cleaner,
+      CoordinatorClock clock) {
+    this.clock = clock;
+    nextRenewalNanos = clock.readNanos();
     this.stopRecord = stopRecord;
     this.runningJobs = runningJobs;
     this.cleaner = cleaner;
@@ -50,12 +55,12 @@ public final class FullStoreRecovery {
 
   /** Called while the log has the end of every job that was passed to the cleaner. */
   void reserveRecord() {
-    if (stopRecord.needsRenewal() && System.nanoTime() - nextRenewalNanos >= 0) {
+    if (stopRecord.needsRenewal() && clock.readNanos() - nextRenewalNanos >= 0) {
       try {
         stopRecord.renewRecord();
       } catch (LinealException e) {
         Threads.logFailure(e);
-        nextRenewalNanos = System.nanoTime() + RENEWAL_RETRY_DELAY.toNanos();
+        nextRenewalNanos = clock.readNanos() + RENEWAL_RETRY_DELAY.toNanos();
       }
     }
   }

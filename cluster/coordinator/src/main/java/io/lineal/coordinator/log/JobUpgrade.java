@@ -153,7 +153,7 @@ public final class JobUpgrade {
                 () ->
                     new IllegalStateException(
                         "The log lacks the job's parameters, table options or unused tables"));
-    new OriginalState(context.store(), context.layout().rootUri())
+    new OriginalState(context.store(), context.layout().rootUri(), context.clock())
         .checkInactive(outline.attachment(), outline.rootUri());
     if (SubmissionKeys.isSessionKey(outline.submissionKey())) {
       throw new IllegalStateException("The log lacks the temporary views of the job's session");

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.log;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.coordinator.term.JobLogger;
@@ -63,6 +64,7 @@ public final class LogWriter {
    */
   private static final int SNAPSHOT_PAUSE_FACTOR = 50;
 
+  private final CoordinatorClock clock;
   private final FencedLog log;
   private final FullStoreRecovery recovery;
   private final RejectedEntries rejectedEntries;
@@ -75,14 +77,14 @@ public final class LogWriter {
   private final AtomicBoolean isTruncationRequested = new AtomicBoolean();
   private final BlockingQueue<CompletableFuture<Boolean>> truncationResults =
       new LinkedBlockingQueue<>();
-  private volatile long lastContactNanos = System.nanoTime();
+  private volatile long lastContactNanos;
   private volatile long confirmationNanos = lastContactNanos;
   private volatile boolean failing;
   private volatile boolean isWaiting;
   private long durableRecordCount;
   private long nextSnapshotSequence;
   private long nextSnapshotEntryBytes;
-  private volatile long nextSnapshotNanos = System.nanoTime();
+  private volatile long nextSnapshotNanos;
 
   public LogWriter(
       FencedLog log,
@@ -90,6 +92,9 @@ public final class LogWriter {
       LeaderContext context,
       TermActivity activity,
       Consumer<Event> eventSink) {
+    this.clock = context.clock();
+    lastContactNanos = clock.readNanos();
+    nextSnapshotNanos = clock.readNanos();
     this.activity = activity;
     this.log = log;
     this.recovery = recovery;
@@ -108,7 +113,7 @@ public final class LogWriter {
     }
     if (snapshotDue.getAndSet(false)
         || !truncationResults.isEmpty()
-        || (isTruncationRequested.get() && System.nanoTime() - nextSnapshotNanos >= 0)) {
+        || (isTruncationRequested.get() && clock.readNanos() - nextSnapshotNanos >= 0)) {
       boolean isRequested = isTruncationRequested.getAndSet(false);
       List<CompletableFuture<Boolean>> results = new ArrayList<>();
       truncationResults.drainTo(results);
@@ -153,7 +158,7 @@ public final class LogWriter {
   }
 
   public Duration getTimeSinceStoreContact() {
-    return Duration.ofNanos(System.nanoTime() - lastContactNanos);
+    return Duration.ofNanos(clock.readNanos() - lastContactNanos);
   }
 
   /** Runs until it is interrupted or fenced, or the store fails for good. */
@@ -168,7 +173,7 @@ public final class LogWriter {
       switch (work) {
         case null -> {
           if (!activity.isQuiet()
-              || System.nanoTime() - confirmationNanos >= QUIET_CHECK_INTERVAL.toNanos()) {
+              || clock.readNanos() - confirmationNanos >= QUIET_CHECK_INTERVAL.toNanos()) {
             retryDuringOutage(log::checkLeadership, _ -> false);
           }
         }
@@ -177,7 +182,7 @@ public final class LogWriter {
           boolean isWritten = writeSnapshot(snapshot);
           snapshot.results().forEach(result -> result.complete(isWritten));
           if (!isWritten && snapshot.isRequested()) {
-            nextSnapshotNanos = System.nanoTime() + TRUNCATION_RETRY_DELAY.toNanos();
+            nextSnapshotNanos = clock.readNanos() + TRUNCATION_RETRY_DELAY.toNanos();
             truncateSoon();
           }
         }
@@ -195,7 +200,7 @@ public final class LogWriter {
       records.addAll(next.records());
       queue.remove();
     }
-    long startNanos = System.nanoTime();
+    long startNanos = clock.readNanos();
     byte[] payload = LogCodec.encodeRecords(records);
     try {
       retryDuringOutage(
@@ -212,7 +217,7 @@ public final class LogWriter {
     rejectedEntries.recordAcceptance(records);
     durableRecordCount += records.size();
     eventSink.accept(new Event.LogDurable(durableRecordCount));
-    metrics.recordLogAppend(records, payload.length, System.nanoTime() - startNanos);
+    metrics.recordLogAppend(records, payload.length, clock.readNanos() - startNanos);
     records.forEach(JobLogger::logRecord);
     if (log.getEntryBytes() >= nextSnapshotEntryBytes
         || (log.getSequence() >= nextSnapshotSequence && startNanos - nextSnapshotNanos >= 0)) {
@@ -225,7 +230,7 @@ public final class LogWriter {
   private boolean writeSnapshot(Snapshot snapshot) {
     List<LogRecord> records = snapshot.records();
     boolean isWritten = false;
-    long startNanos = System.nanoTime();
+    long startNanos = clock.readNanos();
     long size = LogCodec.measureRecords(records);
     // The log copies the content once. Without a snapshot it only stays longer.
     if (size <= MAX_SNAPSHOT_BYTES && Heap.hasAvailableBytes(2 * size)) {
@@ -248,7 +253,7 @@ public final class LogWriter {
           "Postponing a snapshot of %d MiB until jobs have ended".formatted(size >> 20));
     }
     nextSnapshotEntryBytes = log.getEntryBytes() + SNAPSHOT_ENTRY_BYTES + 2 * size;
-    nextSnapshotNanos = startNanos + SNAPSHOT_PAUSE_FACTOR * (System.nanoTime() - startNanos);
+    nextSnapshotNanos = startNanos + SNAPSHOT_PAUSE_FACTOR * (clock.readNanos() - startNanos);
     return isWritten;
   }
 
@@ -282,16 +287,16 @@ public final class LogWriter {
    */
   private void retryDuringOutage(Runnable operation, Predicate<Duration> failureHandler)
       throws InterruptedException {
-    long startNanos = System.nanoTime();
+    long startNanos = clock.readNanos();
     long timeoutStartNanos = startNanos;
     for (long delayMillis = MIN_RETRY_DELAY_MILLIS;
         ;
         delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
       try {
-        long attemptNanos = System.nanoTime();
+        long attemptNanos = clock.readNanos();
         operation.run();
         confirmationNanos = attemptNanos;
-        lastContactNanos = System.nanoTime();
+        lastContactNanos = clock.readNanos();
         failing = false;
         return;
       } catch (LinealException e) {
@@ -300,13 +305,13 @@ public final class LogWriter {
           throw new InterruptedException();
         }
         if (e.getCode().getCategory() != ErrorCode.Category.TRANSIENT
-            || System.nanoTime() - timeoutStartNanos > OUTAGE_TIMEOUT.toNanos()) {
+            || clock.readNanos() - timeoutStartNanos > OUTAGE_TIMEOUT.toNanos()) {
           throw e;
         }
         LOG.log(Level.WARNING, "Retrying the job log: " + e.getMessage());
         eventSink.accept(new Event.LogRefused(String.valueOf(e.getMessage())));
-        if (failureHandler.test(Duration.ofNanos(System.nanoTime() - startNanos))) {
-          timeoutStartNanos = System.nanoTime();
+        if (failureHandler.test(Duration.ofNanos(clock.readNanos() - startNanos))) {
+          timeoutStartNanos = clock.readNanos();
         }
         Thread.sleep(delayMillis);
       }

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.log;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.CoordinatorRegistration;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 
 /**
  * Keeps the leader of a copied state directory from resuming or cleaning a job that the original
@@ -33,17 +33,13 @@ public final class OriginalState {
 
   private final Store store;
   private final String ownStateUri;
-  private final LongSupplier nanoClock;
+  private final CoordinatorClock clock;
 
   /** When the current heartbeats of each state directory were first seen. */
   private final Map<String, Observation> observationsByUri = new ConcurrentHashMap<>();
 
-  public OriginalState(Store store, String ownStateUri) {
-    this(store, ownStateUri, System::nanoTime);
-  }
-
-  OriginalState(Store store, String ownStateUri, LongSupplier nanoClock) {
-    this.nanoClock = nanoClock;
+  public OriginalState(Store store, String ownStateUri, CoordinatorClock clock) {
+    this.clock = clock;
     this.store = store;
     this.ownStateUri = ownStateUri;
   }
@@ -70,12 +66,12 @@ public final class OriginalState {
   }
 
   private boolean mayBeActive(String stateUri) {
-    long startNanos = nanoClock.getAsLong();
+    long startNanos = clock.readNanos();
     List<Store.ObjectInfo> heartbeats = listRecentHeartbeats(stateUri);
     Observation first =
         observationsByUri.merge(
             stateUri,
-            new Observation(heartbeats, nanoClock.getAsLong()),
+            new Observation(heartbeats, clock.readNanos()),
             (earlier, current) -> earlier.heartbeats().containsAll(heartbeats) ? earlier : current);
     long silentNanos = startNanos - first.timeNanos();
     return !heartbeats.isEmpty()
@@ -91,7 +87,7 @@ public final class OriginalState {
   }
 
   private List<Store.ObjectInfo> listRecentHeartbeats(String stateUri) {
-    long minTimeMillis = System.currentTimeMillis() - MAX_HEARTBEAT_AGE.toMillis();
+    long minTimeMillis = clock.readMillis() - MAX_HEARTBEAT_AGE.toMillis();
     try {
       return store.listObjects(new StateLayout(stateUri).getPresenceDirectory()).stream()
           .filter(object -> StoredJson.isJsonObject(object.uri()))

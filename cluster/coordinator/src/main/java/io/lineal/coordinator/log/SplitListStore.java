@@ -1,5 +1,6 @@
 package io.lineal.coordinator.log;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.core.error.ErrorCode;
@@ -36,6 +37,7 @@ public final class SplitListStore {
   /** An interrupted submit may have a write in flight, so its directory is deleted repeatedly. */
   private static final Duration UNLOGGED_OWNER_RETENTION = Duration.ofHours(1);
 
+  private final CoordinatorClock clock;
   private final Store store;
   private final StateLayout layout;
   private final OriginalState originalState;
@@ -59,10 +61,12 @@ public final class SplitListStore {
       Store store,
       StateLayout layout,
       Supplier<Set<String>> runningIdReader,
-      Runnable leadershipCheck) {
+      Runnable leadershipCheck,
+      CoordinatorClock clock) {
+    this.clock = clock;
     this.store = store;
     this.layout = layout;
-    this.originalState = new OriginalState(store, layout.rootUri());
+    this.originalState = new OriginalState(store, layout.rootUri(), clock);
     this.runningIdReader = runningIdReader;
     this.leadershipCheck = leadershipCheck;
   }
@@ -164,7 +168,7 @@ public final class SplitListStore {
       originalState.checkStateInactive(lines.getFirst());
       deleteDirectory(JobLayout.getSplitDirectory(lines.getLast(), jobId));
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = clock.readNanos();
     if (loggedJobIds.contains(jobId)
         || nowNanos - firstDeletionNanos.computeIfAbsent(jobId, _ -> nowNanos)
             > UNLOGGED_OWNER_RETENTION.toNanos()) {

@@ -4,6 +4,7 @@ import io.lineal.client.ExplainFormat;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.access.Permissions;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.Serialization;
@@ -147,7 +148,8 @@ public final class JobPlanner {
   }
 
   public String explainRequest(JobRequest request, ExplainFormat format, int slotCount) {
-    JobPlan plan = previewPlan(request, NO_SESSION, slotCount, Instant.now());
+    JobPlan plan =
+        previewPlan(request, NO_SESSION, slotCount, CoordinatorClock.SYSTEM.readInstant());
     return format == ExplainFormat.JSON ? Explainer.formatJson(plan) : Explainer.formatText(plan);
   }
 
@@ -167,7 +169,8 @@ public final class JobPlanner {
 
   /** Resolves the names and types of a script, and changes nothing. */
   public ScriptAnalysis analyzeScript(JobRequest request, SessionState session) {
-    PlanningContext context = createContext(request, request.jars(), 1, Instant.now());
+    PlanningContext context =
+        createContext(request, request.jars(), 1, CoordinatorClock.SYSTEM.readInstant());
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
     return run.runPlanning(
         () -> {
@@ -214,7 +217,7 @@ public final class JobPlanner {
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
     Consumer<PinnedVersions> requestRecorder =
         pinned -> {
-          long timeMillis = System.currentTimeMillis();
+          long timeMillis = CoordinatorClock.SYSTEM.readMillis();
           if (isSubmitted) {
             lastRequest =
                 () ->

@@ -4,6 +4,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobStatus;
 import io.lineal.client.SubmissionKeys;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.JobIdentities;
 import io.lineal.coordinator.history.JobIds;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class JobSubmitter {
   private static final int MAX_KEY_LENGTH = 1024;
 
+  private final CoordinatorClock clock;
   private final LeaderContext context;
   private final String jobRootUri;
   private final Duration keyRetention;
@@ -58,6 +60,7 @@ final class JobSubmitter {
       Leadership leadership,
       JobMetadataFactory metadataFactory,
       IntSupplier slotCountSupplier) {
+    this.clock = context.clock();
     this.context = context;
     this.jobRootUri = jobRootUri;
     this.keyRetention = keyRetention;
@@ -173,14 +176,15 @@ final class JobSubmitter {
       CpuMeter cpuMeter,
       Supplier<Leader> leaderSupplier) {
     Cancellation.checkCancelled();
-    Instant submitTime = Instant.now();
+    Instant submitTime = clock.readInstant();
     List<String> jarUris =
         request.jars().stream()
             .map(jar -> UserJars.pinJar(context.store(), context.layout(), jar))
             .toList();
     Store tableStore = new VolumeGuard(context.store()).guardVolumes(List.of());
     TransactionContext transactions =
-        OwnerLiveness.createContext(tableStore, job -> leaderSupplier.get().isOwnerAlive(job));
+        OwnerLiveness.createContext(
+            tableStore, job -> leaderSupplier.get().isOwnerAlive(job), clock);
     SharedInputs inputs = planner.getSharedInputs();
     JobPlanner submitPlanner = planner.startSubmit();
     String requestDigest = JobAttachment.digestRequest(request);

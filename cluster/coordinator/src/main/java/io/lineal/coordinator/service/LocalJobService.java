@@ -56,7 +56,7 @@ public final class LocalJobService implements SessionJobService {
     this.config = config;
     this.permissions = new Permissions(Caller.LOCAL, config.defaultWarehouse());
     this.volumeGuard = new VolumeGuard(context.store());
-    this.results = new ResultReader(context.store());
+    this.results = new ResultReader(context.store(), context.clock());
     this.leadership = leadership;
     this.planner =
         JobPlanner.createForCoordinator(config, context.store())

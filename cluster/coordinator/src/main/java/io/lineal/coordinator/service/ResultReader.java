@@ -2,6 +2,7 @@ package io.lineal.coordinator.service;
 
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.history.JobRecord;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
@@ -36,11 +37,13 @@ final class ResultReader {
   private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long POLL_INTERVAL_MILLIS = 50;
 
+  private final CoordinatorClock clock;
   private final Store store;
   private final Semaphore scanPermits;
   private final Set<Cursor> openCursors = ConcurrentHashMap.newKeySet();
 
-  ResultReader(Store store) {
+  ResultReader(Store store, CoordinatorClock clock) {
+    this.clock = clock;
     this.store = store;
     this.scanPermits =
         new Semaphore(
@@ -148,7 +151,7 @@ final class ResultReader {
         }
         return reader.apply(page, (int) (page.rowCount() - (pageEndIndex - nextRowIndex)));
       } finally {
-        lastUseNanos = System.nanoTime();
+        lastUseNanos = clock.readNanos();
         lock.unlock();
       }
     }
@@ -158,7 +161,7 @@ final class ResultReader {
         return false;
       }
       try {
-        boolean idle = System.nanoTime() - lastUseNanos > MIN_IDLE_NANOS;
+        boolean idle = clock.readNanos() - lastUseNanos > MIN_IDLE_NANOS;
         if (idle) {
           close();
         }

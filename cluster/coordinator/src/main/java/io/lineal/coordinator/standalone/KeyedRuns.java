@@ -1,5 +1,6 @@
 package io.lineal.coordinator.standalone;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.history.JobHistory;
@@ -75,7 +76,9 @@ final class KeyedRuns {
   private @Nullable JobRecord findOutcome(String submissionKey, String jobId) {
     // Read first, because it is deleted only after history has the job.
     JobIdentity pending = StoredJson.readObject(store, getPendingUri(jobId), JobIdentity.class);
-    boolean isDead = pending != null && !OwnerLiveness.isAlive(store, pending.stateUri());
+    boolean isDead =
+        pending != null
+            && !OwnerLiveness.isAlive(store, pending.stateUri(), CoordinatorClock.SYSTEM);
     JobRecord job = history.findJob(jobId);
     if (job == null && pending != null && isDead) {
       job = RecoveredJobs.resolveJob(OwnerLiveness.createContext(store), pending, submissionKey);

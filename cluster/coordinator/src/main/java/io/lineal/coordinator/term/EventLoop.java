@@ -1,5 +1,6 @@
 package io.lineal.coordinator.term;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.Command;
@@ -35,18 +36,27 @@ public final class EventLoop {
    */
   private static final long PAUSE_THRESHOLD_MILLIS = 400;
 
+  private final CoordinatorClock clock;
   private final Scheduler scheduler;
   private final CoordinatorMetrics metrics;
   private final TermActivity activity;
   private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
   private final List<Runnable> deferredQueries = new ArrayList<>();
-  private final long startMillis = System.currentTimeMillis();
-  private final long startNanos = System.nanoTime();
-  private long nextTickMillis = startMillis;
+  private final long startMillis;
+  private final long startNanos;
+  private long nextTickMillis;
   private boolean tickDeferred;
   private volatile int slotCount;
 
-  public EventLoop(Scheduler scheduler, CoordinatorMetrics metrics, TermActivity activity) {
+  public EventLoop(
+      Scheduler scheduler,
+      CoordinatorMetrics metrics,
+      TermActivity activity,
+      CoordinatorClock clock) {
+    this.clock = clock;
+    startMillis = clock.readMillis();
+    startNanos = clock.readNanos();
+    nextTickMillis = startMillis;
     this.activity = activity;
     this.scheduler = scheduler;
     this.metrics = metrics;
@@ -73,7 +83,7 @@ public final class EventLoop {
     List<Runnable> round = new ArrayList<>();
     while (true) {
       Runnable first = queue.poll(nextTickMillis - getNowMillis(), TimeUnit.MILLISECONDS);
-      long roundStartNanos = System.nanoTime();
+      long roundStartNanos = clock.readNanos();
       if (first != null) {
         round.add(first);
         queue.drainTo(round);
@@ -86,7 +96,7 @@ public final class EventLoop {
       deferredQueries.forEach(Runnable::run);
       deferredQueries.clear();
       slotCount = scheduler.getSlotCount();
-      metrics.recordRound(round.size(), System.nanoTime() - roundStartNanos);
+      metrics.recordRound(round.size(), clock.readNanos() - roundStartNanos);
       round.clear();
     }
   }
@@ -107,6 +117,6 @@ public final class EventLoop {
 
   /** Returns Unix time that a step of the system clock does not affect. */
   private long getNowMillis() {
-    return startMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return startMillis + TimeUnit.NANOSECONDS.toMillis(clock.readNanos() - startNanos);
   }
 }

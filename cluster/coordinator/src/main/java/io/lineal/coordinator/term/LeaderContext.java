@@ -1,5 +1,6 @@
 package io.lineal.coordinator.term;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.scheduler.api.SchedulerConfig;
@@ -21,7 +22,8 @@ public record LeaderContext(
     CoordinatorMetrics metrics,
     RejectedEntries rejectedEntries,
     Set<String> recoveredTransactionUris,
-    boolean isAbandonedRun) {
+    boolean isAbandonedRun,
+    CoordinatorClock clock) {
   public LeaderContext createForAbandonedRun(StateLayout runLayout) {
     return new LeaderContext(
         coordinatorId,
@@ -31,7 +33,8 @@ public record LeaderContext(
         metrics,
         rejectedEntries,
         recoveredTransactionUris,
-        true);
+        true,
+        clock);
   }
 
   public LeaderContext withStore(Store otherStore) {
@@ -43,6 +46,7 @@ public record LeaderContext(
         metrics,
         rejectedEntries,
         recoveredTransactionUris,
-        isAbandonedRun);
+        isAbandonedRun,
+        clock);
   }
 }

@@ -1,5 +1,6 @@
 package io.lineal.coordinator.term;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.coordinator.common.RunLock;
 import io.lineal.coordinator.common.StateLayout;
@@ -32,16 +33,18 @@ public final class OwnerLiveness {
   /** Returns the context for one command of a process that runs no job itself. */
   public static TransactionContext createContext(Store store) {
     return createContext(
-        new VolumeGuard(store).guardVolumes(List.of()), job -> isOwnerAlive(store, job));
+        new VolumeGuard(store).guardVolumes(List.of()),
+        job -> isOwnerAlive(store, job, CoordinatorClock.SYSTEM),
+        CoordinatorClock.SYSTEM);
   }
 
   public static TransactionContext createContext(
-      Store tableStore, Predicate<JobIdentity> isOwnerAlive) {
+      Store tableStore, Predicate<JobIdentity> isOwnerAlive, CoordinatorClock clock) {
     return new TransactionContext(
         tableStore,
         new IcebergCatalog(tableStore),
         isOwnerAlive,
-        System::currentTimeMillis,
+        clock::readMillis,
         new DecidedExports(tableStore)::publishLoggingFailure);
   }
 
@@ -49,16 +52,16 @@ public final class OwnerLiveness {
    * A local state directory that is missing may be on another machine, so only the age of the job's
    * last transaction tells about its owner.
    */
-  public static boolean isOwnerAlive(Store store, JobIdentity job) {
+  public static boolean isOwnerAlive(Store store, JobIdentity job, CoordinatorClock clock) {
     String stateUri = job.stateUri();
     int runIndex = stateUri.lastIndexOf(CoordinatorConfig.RUN_DIRECTORY);
     // A run deletes its own directory when it ends.
     String lastingUri = runIndex < 0 ? stateUri : stateUri.substring(0, runIndex);
     if (Uris.isRemote(stateUri) || !Files.notExists(Uris.convertToPath(lastingUri))) {
-      return isAlive(store, stateUri);
+      return isAlive(store, stateUri, clock);
     }
     long minTimeMillis =
-        System.currentTimeMillis()
+        clock.readMillis()
             - (runIndex < 0 ? MAX_CLUSTER_TRANSACTION_AGE : MAX_RUN_HEARTBEAT_AGE).toMillis();
     return job.transactionUris().stream()
         .map(uri -> new TransactionDirectory(store, uri).findRecord())
@@ -66,7 +69,7 @@ public final class OwnerLiveness {
   }
 
   /** A run that is paused keeps its lock. One of another machine has only its heartbeat. */
-  public static boolean isAlive(Store store, String stateUri) {
+  public static boolean isAlive(Store store, String stateUri, CoordinatorClock clock) {
     Path lockPath = RunLock.getLockPath(stateUri);
     if (Files.exists(lockPath)) {
       try (RunLock lock = RunLock.tryLock(lockPath)) {
@@ -77,16 +80,17 @@ public final class OwnerLiveness {
     try {
       Store.ObjectInfo heartbeat = store.findObject(layout.getHeartbeatUri());
       return heartbeat != null
-          ? isRecent(heartbeat, MAX_RUN_HEARTBEAT_AGE)
+          ? isRecent(heartbeat, MAX_RUN_HEARTBEAT_AGE, clock)
           : store.listObjects(layout.getPresenceDirectory()).stream()
-              .anyMatch(presence -> isRecent(presence, MAX_PRESENCE_AGE));
+              .anyMatch(presence -> isRecent(presence, MAX_PRESENCE_AGE, clock));
     } catch (LinealException e) {
       // The state is private to another user, or is in a store that this process cannot reach.
       return !StoreErrors.isMissingBucket(e);
     }
   }
 
-  private static boolean isRecent(Store.ObjectInfo object, Duration maxAge) {
-    return System.currentTimeMillis() - object.modifiedTimeMillis() < maxAge.toMillis();
+  private static boolean isRecent(
+      Store.ObjectInfo object, Duration maxAge, CoordinatorClock clock) {
+    return clock.readMillis() - object.modifiedTimeMillis() < maxAge.toMillis();
   }
 }

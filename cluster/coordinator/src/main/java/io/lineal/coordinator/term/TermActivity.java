@@ -1,5 +1,6 @@
 package io.lineal.coordinator.term;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import java.time.Duration;
 
 /** Tracks whether a term has had a job lately. Thread-safe. */
@@ -13,24 +14,30 @@ public final class TermActivity {
   /** Keeps a series of jobs, such as a session's, from alternating with idle periods. */
   private static final Duration QUIET_DELAY = Duration.ofSeconds(5);
 
-  private volatile long activityNanos = System.nanoTime();
+  private final CoordinatorClock clock;
+  private volatile long activityNanos;
   private volatile boolean hasRunningJob;
 
+  public TermActivity(CoordinatorClock clock) {
+    this.clock = clock;
+    activityNanos = clock.readNanos();
+  }
+
   public boolean isQuiet() {
-    return !hasRunningJob && System.nanoTime() - activityNanos > QUIET_DELAY.toNanos();
+    return !hasRunningJob && clock.readNanos() - activityNanos > QUIET_DELAY.toNanos();
   }
 
   /** Returns after {@code timeout}, or once a quiet term becomes active. */
   public synchronized void awaitActivity(Duration timeout) throws InterruptedException {
     boolean wasQuiet = isQuiet();
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (deadlineNanos - System.nanoTime() > 0 && !(wasQuiet && !isQuiet())) {
-      wait(1 + (deadlineNanos - System.nanoTime()) / 1_000_000);
+    long deadlineNanos = clock.readNanos() + timeout.toNanos();
+    while (deadlineNanos - clock.readNanos() > 0 && !(wasQuiet && !isQuiet())) {
+      wait(1 + (deadlineNanos - clock.readNanos()) / 1_000_000);
     }
   }
 
   public synchronized void recordActivity() {
-    activityNanos = System.nanoTime();
+    activityNanos = clock.readNanos();
     notifyAll();
   }
 

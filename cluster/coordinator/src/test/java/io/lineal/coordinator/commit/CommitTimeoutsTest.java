@@ -2,6 +2,8 @@ package io.lineal.coordinator.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.coordinator.ManualClock;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.core.error.ErrorCode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -9,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class CommitTimeoutsTest {
   @Test
   void aLeaderWaitsForAPartOfATimeoutThatHasPassed() {
-    CommitTimeouts timeouts = new CommitTimeouts(Duration.ofHours(1));
+    CommitTimeouts timeouts = new CommitTimeouts(Duration.ofHours(1), CoordinatorClock.SYSTEM);
 
     assertThat(timeouts.recordFailure("job", ErrorCode.TABLE_UNSUPPORTED, Duration.ofDays(1)))
         .isFalse();
@@ -18,12 +20,13 @@ class CommitTimeoutsTest {
   }
 
   @Test
-  void theTimeOfEarlierLeadersCounts() throws InterruptedException {
+  void theTimeOfEarlierLeadersCounts() {
     Duration timeout = Duration.ofSeconds(5);
-    CommitTimeouts timeouts = new CommitTimeouts(timeout);
+    ManualClock clock = new ManualClock();
+    CommitTimeouts timeouts = new CommitTimeouts(timeout, clock);
     var _ = timeouts.recordFailure("job", ErrorCode.TABLE_UNSUPPORTED, timeout);
 
-    Thread.sleep(timeout.dividedBy(10));
+    clock.advanceTime(timeout.dividedBy(10));
 
     assertThat(timeouts.recordFailure("job", ErrorCode.TABLE_UNSUPPORTED, timeout)).isTrue();
   }

@@ -2,6 +2,7 @@ package io.lineal.coordinator.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.term.LeaderTerm;
 import io.lineal.core.table.CatalogChange;
 import io.lineal.core.table.CatalogUpdate;
@@ -42,7 +43,11 @@ class PlaceholderSweeperTest {
               new CatalogChange.ViewVersion("", 1),
               false);
 
-      new PlaceholderSweeper(term, new FileStore(new StoreMetrics()), Duration.ofMillis(1))
+      new PlaceholderSweeper(
+              term,
+              new FileStore(new StoreMetrics()),
+              Duration.ofMillis(1),
+              CoordinatorClock.SYSTEM)
           .scheduleSweep(
               new CatalogUpdate(server.getUrl(), List.of(drop), List.of(), List.of(), null));
 

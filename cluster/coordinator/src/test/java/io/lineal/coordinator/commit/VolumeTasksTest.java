@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.cleanup.CleanupTasks;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobAttachment;
 import io.lineal.coordinator.history.JobHistory;
@@ -94,7 +95,11 @@ class VolumeTasksTest {
   private Event checkVolumes(Duration timeout) {
     JobSubmission job =
         new JobSubmission("job", null, createPlan(), layout.rootUri(), 0, encodeAttachment());
-    return new VolumeTasks(store, layout.rootUri(), new CommitTimeouts(timeout))
+    return new VolumeTasks(
+            store,
+            layout.rootUri(),
+            new CommitTimeouts(timeout, CoordinatorClock.SYSTEM),
+            CoordinatorClock.SYSTEM)
         .checkVolumes(new Command.CheckVolumes(job, 1));
   }
 
@@ -131,7 +136,11 @@ class VolumeTasksTest {
       new JobHistory(store, layout).persistJob(new JobRecord(status, job.attachment(), List.of()));
     }
     return new CleanupTasks(
-            store, layout, new CoordinatorMetrics(), new CommitTimeouts(Duration.ZERO))
+            store,
+            layout,
+            new CoordinatorMetrics(),
+            new CommitTimeouts(Duration.ZERO, CoordinatorClock.SYSTEM),
+            CoordinatorClock.SYSTEM)
         .finishJob(new Command.CleanJob(isArchived ? job.removeDetails() : job, true, true));
   }
 

@@ -2,6 +2,7 @@ package io.lineal.coordinator.election;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.term.WriteFailure;
 import io.lineal.storage.Stores;
 import io.lineal.storage.Uris;
@@ -22,7 +23,9 @@ class WriteProbeTest {
     Path warehouse = Files.createDirectory(directory.toRealPath().resolve("warehouse"));
     Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2 1 0:2 / " + warehouse);
     try (Stores store = Stores.create()) {
-      WriteProbe leader = new WriteProbe(store, "leader", new VolumeGuard(store, mountTable));
+      WriteProbe leader =
+          new WriteProbe(
+              store, "leader", new VolumeGuard(store, mountTable), CoordinatorClock.SYSTEM);
       WriteFailure failure =
           new WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("t"))), true, 0);
       leader.probeAsLeader(failure);
@@ -45,7 +48,7 @@ class WriteProbeTest {
     }
     Files.setLastModifiedTime(warehouse, FileTime.fromMillis(0));
     try (Stores store = Stores.create()) {
-      WriteProbe probe = new WriteProbe(store, "leader");
+      WriteProbe probe = new WriteProbe(store, "leader", CoordinatorClock.SYSTEM);
 
       for (int index = 0; index < 2; index++) {
         probe.probeAsLeader(
@@ -64,8 +67,8 @@ class WriteProbeTest {
       boolean standbyHasMount, @TempDir Path warehouse) throws IOException {
     Files.setLastModifiedTime(warehouse, FileTime.fromMillis(0));
     try (Stores store = Stores.create()) {
-      WriteProbe leader = new WriteProbe(store, "leader");
-      WriteProbe standby = new WriteProbe(store, "standby");
+      WriteProbe leader = new WriteProbe(store, "leader", CoordinatorClock.SYSTEM);
+      WriteProbe standby = new WriteProbe(store, "standby", CoordinatorClock.SYSTEM);
 
       leader.probeAsLeader(
           new WriteFailure(List.of(Uris.convertToUri(warehouse.resolve("t"))), false, 0));

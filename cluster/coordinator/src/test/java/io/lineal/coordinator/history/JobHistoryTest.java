@@ -7,6 +7,7 @@ import io.lineal.client.JobFilter;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
@@ -46,7 +47,7 @@ class JobHistoryTest {
         .extracting(JobSummary::jobId)
         .containsExactly(newJobId, oldJobId);
 
-    history.expireObjects(Duration.ofDays(1));
+    history.expireObjects(Duration.ofDays(1), CoordinatorClock.SYSTEM);
 
     assertThat(history.searchJobs(JobFilter.ALL, 10, null, _ -> true).jobs())
         .extracting(JobSummary::jobId)
@@ -87,7 +88,8 @@ class JobHistoryTest {
     Store sharedStore = new MemoryStore();
     sharedStore.putObject("s3://bucket/jars/functions.jar", List.of());
 
-    new JobHistory(sharedStore, new StateLayout("s3://bucket")).expireObjects(Duration.ZERO);
+    new JobHistory(sharedStore, new StateLayout("s3://bucket"))
+        .expireObjects(Duration.ZERO, CoordinatorClock.SYSTEM);
 
     assertThat(sharedStore.listObjects("s3://bucket")).hasSize(1);
   }

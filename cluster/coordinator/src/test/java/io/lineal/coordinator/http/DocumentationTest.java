@@ -16,6 +16,7 @@ import io.lineal.client.Quantiles;
 import io.lineal.client.Readiness;
 import io.lineal.client.StageStatus;
 import io.lineal.client.TimelineEvent;
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.metrics.ClusterGauges;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.core.error.ErrorCode;
@@ -49,7 +50,7 @@ class DocumentationTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ApiBackend.class}, (_, _, _) -> null);
     List<Route> routes =
-        new ApiRoutes(backend, null)
+        new ApiRoutes(backend, null, CoordinatorClock.SYSTEM)
             .createRoutes().stream()
                 .filter(route -> !route.pathTemplate().matches("/|/ui/.*|.*openapi.yaml"))
                 .toList();

@@ -2,6 +2,7 @@ package io.lineal.coordinator.standalone;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.RunLock;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
@@ -44,7 +45,8 @@ class AbandonedRunsTest {
             new CoordinatorMetrics(),
             new RejectedEntries(),
             new HashSet<>(),
-            false);
+            false,
+            CoordinatorClock.SYSTEM);
     abandonedRuns = new AbandonedRuns(context, ownRun, new KeyedRuns(ownRun));
   }
 
