@@ -211,7 +211,7 @@ final class BatchInputs implements AutoCloseable {
       } else {
         deferredReads.add(read);
       }
-    } else if (node instanceof PlanNode.Scan scan) {
+    } else if (node instanceof PlanNode.Scan scan && !scan.scan().isRare()) {
       prefetchedScans.computeIfAbsent(scan.scan(), this::startScan);
     }
     if (node instanceof PlanNode.Speculation speculation) {

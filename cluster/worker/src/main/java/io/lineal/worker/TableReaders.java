@@ -1,5 +1,9 @@
 package io.lineal.worker;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.lineal.core.plan.PlanScans;
 import io.lineal.core.file.SplitManifest;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
@@ -45,10 +49,17 @@ final class TableReaders implements AutoCloseable {
   /** The page cache holds about this fraction of the heap's size, whatever the disk's speed. */
   private static final int PAGE_CACHE_HEAP_DIVISOR = 4;
 
+  /** Tells the scans of one location apart, unless they read the same columns. */
+  private record ScannedColumns(String location, List<Integer> columns, @Nullable List<Integer> earlierColumns) {
+    ScannedColumns(TableScan scan) {
+      this(scan.location(), scan.columns(), scan.pairedColumns());
+    }
+  }
+
   private final Store store;
   private final SplitReader splitReader;
   private final InputCache cache;
-  private final RangeReader firstReader;
+  private final RangeReader keepingReader;
   private final RangeReader lookupReader;
   private final LookupPrefetcher prefetcher;
   private final Set<String> cachedLocations = ConcurrentHashMap.newKeySet();
@@ -56,8 +67,8 @@ final class TableReaders implements AutoCloseable {
   /** By cached location, the stages that look it up and have not finished on this worker. */
   private final Map<String, Set<Integer>> lookupStageIds = new HashMap<>();
 
-  /** The cached locations in which a lookup reads a column of the first scan again. */
-  private final Set<String> rereadLocations = ConcurrentHashMap.newKeySet();
+  /** The scans whose ranges are kept, because a lookup in a later stage reads one of their columns. */
+  private final Set<ScannedColumns> rereadScans = ConcurrentHashMap.newKeySet();
 
   private final CountDownLatch closeSignal = new CountDownLatch(1);
 
@@ -77,7 +88,7 @@ final class TableReaders implements AutoCloseable {
                 // The first batch of each slot has half of the slot's share.
                 / (2L * resources.memory().getSlotCount()),
             task -> Thread.ofPlatform().name("lookup-prefetch").daemon().start(task));
-    firstReader = cache::readAndKeepRange;
+    keepingReader = cache::readAndKeepRange;
     lookupReader = cache::readRange;
     updatePlan(plan);
   }
@@ -86,7 +97,14 @@ final class TableReaders implements AutoCloseable {
     prefetcher.updatePlan(plan);
     boolean hadCache = !cachedLocations.isEmpty();
     lookupStageIds.clear();
-    plan.stages().forEach(stage -> addCachedLocations(stage.id(), stage.root()));
+    List<TableScan> earlierScans = new ArrayList<>();
+    for (StagePlan stage : plan.stages()) {
+      List<TableScan> scans = PlanScans.listScans(stage);
+      scans.stream()
+          .filter(scan -> scan.isLookup() && Uris.isRemote(scan.location()))
+          .forEach(lookup -> addLookup(stage.id(), lookup, earlierScans));
+      scans.stream().filter(TableScan::hasRowIds).forEach(earlierScans::add);
+    }
     if (!hadCache && !cachedLocations.isEmpty()) {
       Thread.ofPlatform().name("input-cache").daemon().start(this::evictUntilClosed);
     }
@@ -132,9 +150,7 @@ final class TableReaders implements AutoCloseable {
     if (!cachedLocations.contains(scan.location())) {
       return store;
     }
-    return isFirstScan(scan) && rereadLocations.contains(scan.location())
-        ? firstReader
-        : lookupReader;
+    return rereadScans.contains(new ScannedColumns(scan)) ? keepingReader : lookupReader;
   }
 
   private static boolean isFirstScan(TableScan scan) {
@@ -148,17 +164,13 @@ final class TableReaders implements AutoCloseable {
     closeSignal.countDown();
   }
 
-  private void addCachedLocations(int stageId, PlanNode node) {
-    if (node instanceof PlanNode.Scan(TableScan scan, var _)
-        && scan.isLookup()
-        && Uris.isRemote(scan.location())) {
-      cachedLocations.add(scan.location());
-      lookupStageIds.computeIfAbsent(scan.location(), _ -> new HashSet<>()).add(stageId);
-      if (!Collections.disjoint(scan.columns(), Objects.requireNonNull(scan.pairedColumns()))) {
-        rereadLocations.add(scan.location());
-      }
-    }
-    node.getInputs().forEach(input -> addCachedLocations(stageId, input));
+  private void addLookup(int stageId, TableScan lookup, List<TableScan> earlierScans) {
+    cachedLocations.add(lookup.location());
+    lookupStageIds.computeIfAbsent(lookup.location(), _ -> new HashSet<>()).add(stageId);
+    earlierScans.stream()
+        .filter(scan -> !lookup.isRare() && scan.location().equals(lookup.location()))
+        .filter(scan -> !Collections.disjoint(scan.columns(), lookup.columns()))
+        .forEach(scan -> rereadScans.add(new ScannedColumns(scan)));
   }
 
   private void evictUntilClosed() {

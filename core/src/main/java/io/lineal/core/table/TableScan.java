@@ -103,6 +103,8 @@ public record TableScan(
   /** The option of a scan that emits one row of partition values per file. */
   private static final String LISTS_FILES = "lists_files";
 
+  private static final String IS_RARE = "is_rare";
+
   /** A scan's option: the comma-separated indexes of the columns that all its readers use. */
   private static final String COMMON_COLUMNS = "common_columns";
 
@@ -257,6 +259,15 @@ public record TableScan(
   /** Returns a scan that also emits the deleted rows, and so reads no delete file. */
   public TableScan skipDeletes() {
     return deletes == null ? this : addOption(SKIPS_DELETES, "true");
+  }
+
+  /** Returns a scan that most tasks do not open, and whose files are therefore not fetched ahead. */
+  public TableScan markAsRare() {
+    return addOption(IS_RARE, "true");
+  }
+
+  public boolean isRare() {
+    return options.containsKey(IS_RARE);
   }
 
   public boolean appliesDeletes() {

@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
@@ -161,10 +162,10 @@ final class DistinctPlanner {
             shuffled,
             ShortDigest.countBits(
                 Lists.filter(shuffled, key -> !partitionColumns.contains(key)), input, rowCount));
-    PlanNode optimistic = readKeys(omittedKeys, shortWords, purpose).root();
+    Fragment optimistic = readKeys(omittedKeys, shortWords, purpose);
     return reader.finishScan(
-        exact.withRoot(
-            new PlanNode.Speculation(optimistic, exact.root(), exact.root().outputTypes()),
+        optimistic.withRoot(
+            new PlanNode.Speculation(optimistic.root(), exact.root(), exact.root().outputTypes()),
             exact.columns()));
   }
 
@@ -249,7 +250,10 @@ final class DistinctPlanner {
 
   /** Plans the stages of a DISTINCT that shares no shuffle with its consumer. */
   DroppedRows planDroppedRows() {
-    Fragment keys = reader.shuffleKeys(readKeys(reader.getKeyPurpose()), getKeys(), selection);
+    Fragment rows = readKeys(reader.getKeyPurpose());
+    Fragment keys =
+        reader.shuffleKeys(
+            rows, count -> new Partitioning.Hash(rows.getIndexes(getKeys()), count), selection);
     ColumnReference isKept = context.registry().createColumn("", DataType.BOOLEAN, List.of());
     ColumnReference duplicateId = context.registry().createAlias(rowId);
     Fragment duplicates =

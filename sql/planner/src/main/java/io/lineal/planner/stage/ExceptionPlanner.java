@@ -122,7 +122,7 @@ final class ExceptionPlanner {
     List<Assignment> literals = new ArrayList<>();
     List<ColumnReference> keys = assignColumns(criteria.partitionKeys(), literals);
     Fragment producer =
-        markEqualRows(input, columns, planFrequentKeys(columns, size), isSpread)
+        JoinPlanner.markEqualRows(context, input, columns, planFrequentKeys(columns, size), isSpread)
             .addColumns(literals);
     marks.add(
         Expressions.combineConjuncts(
@@ -146,8 +146,7 @@ final class ExceptionPlanner {
   }
 
   private Fragment planFrequentKeys(List<ColumnReference> keys, Estimate size) {
-    return reader.planFrequentKeys(
-        keys,
+    return reader.planFrequentKeys(reader.getSource().getPlan(), keys,
         size,
         IntStream.range(0, criteria.matches().size())
             .filter(this::listsPartitionKeys)
@@ -287,21 +286,7 @@ final class ExceptionPlanner {
             .orElseThrow();
     ColumnReference mark = createMark();
     marks.add(mark);
-    return markEqualRows(rows, keys, seeds, mark);
-  }
-
-  /** Appends {@code mark}, which says whether {@code values} has a row equal to {@code keys}. */
-  private Fragment markEqualRows(
-      Fragment rows, List<ColumnReference> keys, Fragment values, ColumnReference mark) {
-    Join join =
-        new Join(
-            JoinKind.MARK,
-            rows.toPlaceholder(),
-            values.toPlaceholder(),
-            Expressions.matchNullSafely(keys, values.columns()),
-            mark,
-            null);
-    return new JoinPlanner(context, join).joinFragments(rows, values);
+    return JoinPlanner.markEqualRows(context, rows, keys, seeds, mark);
   }
 
   private void addMark(Expression mark, List<Expression> sources) {

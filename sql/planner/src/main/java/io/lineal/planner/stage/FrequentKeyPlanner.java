@@ -113,6 +113,11 @@ record FrequentKeyPlanner(StageContext context) {
     return sampleFiles(scan.getFileList(), context.sizing().slotCount());
   }
 
+  /** Returns whether one value of {@code keys} may have more rows than a partition should. */
+  boolean mayFillPartition(List<ColumnReference> keys, Estimate size) {
+    return countPartitions(size) > 1;
+  }
+
   private int countPartitions(Estimate size) {
     int partitionCount =
         Math.max(

@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.logical.LogicalNode.Nearest;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -157,6 +158,19 @@ final class JoinPlanner {
     Fragment probe = leftInput.addColumns(left.computedKeys());
     Fragment build = rightInput.addColumns(right.computedKeys());
     return createJoin(probe, build, bindKeys(equalities, left, probe, right, build), false);
+  }
+
+  /** Appends {@code mark}, which says whether {@code values} has a row equal to {@code keys}. */
+  static Fragment markEqualRows(StageContext context, Fragment rows, List<ColumnReference> keys, Fragment values, ColumnReference mark) {
+    Join join =
+        new Join(
+            JoinKind.MARK,
+            rows.toPlaceholder(),
+            values.toPlaceholder(),
+            Expressions.matchNullSafely(keys, values.columns()),
+            mark,
+            null);
+    return new JoinPlanner(context, join).joinFragments(rows, values);
   }
 
   private static List<PlanNode.JoinKey> bindKeys(

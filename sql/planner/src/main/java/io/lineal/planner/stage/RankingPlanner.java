@@ -1,5 +1,7 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.statistics.Estimate;
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
@@ -25,18 +27,19 @@ import java.util.Map;
  * Finds the rows of a row source that are not among the first k of their key. It shuffles only the
  * keys, the order columns and the row ids.
  *
- * <p>The other columns decide among the rows that tie across rank k. The first attempt may assume
- * those rows to be equal, which the checking read verifies. Any other attempt drops them all, looks
- * up their values, and lists the winners again. With k = 1:
+ * <p>That leaves two kinds of candidates undecided: the rows that tie across rank k, and the first k
+ * in each task of a frequent key, whose rows are spread. They are listed as dropped, a lookup gives
+ * them all their values, and a top-N lists the winners again. The first attempt may instead assume
+ * tied rows to be equal, which the checking read verifies. With k = 1:
  *
  * <pre>
  * row id  key  order   first attempt         other attempts
- *   0      a     2     kept                  dropped, unless its values win
- *   1      a     2     dropped, equal to 0   dropped, unless its values win
+ *   0      a     2     kept                  candidate
+ *   1      a     2     dropped, equal to 0   candidate
  *   2      a     3     dropped               dropped
  * </pre>
  *
- * See journal/selections.md.
+ * See journal/row-sources.md.
  */
 final class RankingPlanner {
   private final StageContext context;
@@ -45,132 +48,73 @@ final class RankingPlanner {
   private final ColumnReference rowId;
   private final Expression limit;
 
+  /** The columns that break ties; none if any tied row may be kept. */
+  private final List<ColumnReference> tieColumns;
+
+  /** Whether a key can be frequent, so that {@link #isSpread} can be true. */
+  private final boolean spreadsKeys;
+
+  private final ColumnReference isSpread;
+  private final ColumnReference groupId;
+  private final WindowFunction rank;
+
+  // The output of the ranking stage has the row id and these three columns.
+  private final ColumnReference pairId;
+  private final ColumnReference isDropped;
+
+  /** One more than the rows of its key that precede a candidate for certain; NULL in other rows. */
+  private final ColumnReference candidateRank;
+
   RankingPlanner(StageContext context, SourceReader reader, SourceSelection selection) {
     this.context = context;
     this.reader = reader;
     this.selection = selection;
+    ColumnRegistry registry = context.registry();
     rowId = reader.getSource().getRowId();
     limit = Expressions.createInt(selection.limit());
+    // Tied rows can also differ in the sign of a zero in their keys.
+    List<ColumnReference> columns = selection.input().getColumns();
+    tieColumns =
+        selection.kind() == SourceSelection.Kind.ORDERED_TIES
+            ? Lists.removeDuplicates(
+                Lists.concat(
+                    Ordering.listTieColumns(columns, listKeyAndOrderColumns(), registry),
+                    Lists.filter(columns, column -> column.type().containsFloatingPoint())))
+            : List.of();
+    spreadsKeys =
+        new FrequentKeyPlanner(context).mayFillPartition(selection.keys(), context.estimateSize(selection.input()));
+    isSpread = registry.createColumn("", DataType.BOOLEAN, List.of());
+    groupId = registry.createAlias(rowId);
+    rank = WindowFunction.createRank(registry);
+    pairId = registry.createAlias(rowId);
+    isDropped = registry.createColumn("", DataType.BOOLEAN, List.of());
+    candidateRank = registry.createAlias(rank.column());
   }
 
   DroppedRows planDroppedRows() {
     List<Assignment> words = reader.createDigest(selection);
-    List<Assignment> keyValues =
+    List<Assignment> keys =
         words.isEmpty() ? Assignment.createIdentities(selection.keys()) : words;
-    List<ColumnReference> keys = Lists.map(keyValues, Assignment::column);
-    List<ColumnReference> columns = Lists.append(Ordering.getColumns(selection.orderings()), rowId);
-    Fragment scanned =
-        reader
-            .readRows(
-                selection.input(),
-                Lists.concat(selection.keys(), columns),
-                reader.getKeyPurpose(),
-                Map.of())
-            .addProject(
-                Lists.removeDuplicates(
-                    Lists.concat(keyValues, Assignment.createIdentities(columns))));
-    Fragment shuffled = reader.shuffleKeys(reader.finishScan(scanned), keys, selection);
-    ColumnReference groupId = context.registry().createAlias(rowId);
-    Fragment repeated =
-        findRepeatedRows(shuffled, keys, groupId)
-            .selectColumns(Lists.removeDuplicates(Lists.append(columns, groupId)))
-            .addStep("select " + selection.limit() + " per key");
-    List<Ordering> tieOrderings = listTieOrderings();
-    if (!tieOrderings.isEmpty()) {
-      return planTies(repeated, groupId, tieOrderings, shuffled.getStageId());
+    Fragment shuffled = shuffleKeys(keys);
+    Fragment ranked = rankRows(findRepeatedRows(shuffled, Lists.map(keys, Assignment::column)));
+    if (tieColumns.isEmpty() && !spreadsKeys) {
+      Fragment dropped = ranked.addFilter(Expressions.createPredicate(">", rank.column(), limit));
+      return new DroppedRows(
+          reader.returnIds(dropped.selectColumns(List.of(rowId)), selection),
+          null,
+          List.of(),
+          shuffled.getStageId());
     }
-    WindowFunction position = createRowNumber();
-    Fragment dropped =
-        addWindow(repeated, List.of(groupId), appendRowId(selection.orderings()), position)
-            .addFilter(Expressions.createPredicate(">", position.column(), limit))
-            .selectColumns(List.of(rowId));
-    return new DroppedRows(
-        reader.returnIds(dropped, selection), null, List.of(), shuffled.getStageId());
-  }
-
-  /** Leaves only the keys with several rows for the sorts, and names each by its least row id. */
-  private Fragment findRepeatedRows(
-      Fragment input, List<ColumnReference> keys, ColumnReference groupId) {
-    List<Assignment> aliases =
-        Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), key));
-    return input
-        .addFirstRowMark(keys, List.of(), rowId, rowId, groupId)
-        .bufferRows(
-            rows -> {
-              Fragment repeats =
-                  rows.addFilter(Expressions.createPredicate("<>", rowId, groupId))
-                      .addProject(aliases);
-              return joinRows(
-                  JoinKind.SEMI,
-                  rows,
-                  repeats,
-                  Expressions.matchNullSafely(keys, repeats.columns()));
-            });
-  }
-
-  /** Returns the order of tied rows; empty if any of them may be kept. */
-  private List<Ordering> listTieOrderings() {
-    if (selection.kind() != SourceSelection.Kind.ORDERED_TIES) {
-      return List.of();
-    }
-    List<ColumnReference> columns = selection.input().getColumns();
-    List<Ordering> orderings =
-        new WindowPlanner(context).breakTies(selection.orderings(), selection.keys(), columns);
-    // Tied rows can also differ in the sign of a zero in their keys.
-    return Lists.concat(
-        orderings.subList(selection.orderings().size(), orderings.size()),
-        Lists.map(listFloatColumns(), Ordering::createAscending));
-  }
-
-  private List<ColumnReference> listFloatColumns() {
-    return Lists.filter(
-        selection.input().getColumns(), column -> column.type().containsFloatingPoint());
-  }
-
-  private DroppedRows planTies(
-      Fragment repeated, ColumnReference groupId, List<Ordering> tieOrderings, int keyStageId) {
-    ColumnRegistry registry = context.registry();
-    WindowFunction rank = WindowFunction.createRank(registry);
-    WindowFunction lastPosition = WindowFunction.createPeerCount(registry);
-    Fragment ranked =
-        addWindow(repeated, List.of(groupId), selection.orderings(), rank, lastPosition)
-            .addFilter(
-                Expressions.createPredicate(
-                    ">", lastPosition.column(), Expressions.createBigint(selection.limit())))
-            .selectColumns(List.of(rowId, groupId, rank.column()));
-    ColumnReference pairId = registry.createAlias(rowId);
-    ColumnReference isDropped = registry.createColumn("", DataType.BOOLEAN, List.of());
-    ColumnReference tieId = registry.createAlias(rowId);
-    ColumnReference tieRank = registry.createAlias(rank.column());
-    List<ColumnReference> columns = List.of(rowId, pairId, isDropped, tieId, tieRank);
-    Expression isTied = Expressions.createPredicate("<=", rank.column(), limit);
-    Fragment listed =
-        ranked.addExpand(
-            List.of(
-                List.of(
-                    rowId,
-                    Expressions.createNull(pairId.type()),
-                    Expressions.TRUE,
-                    Expressions.createIf(isTied, groupId),
-                    Expressions.createIf(isTied, rank.column()))),
-            columns);
-    boolean isSpeculative = reader.getSpeculationMode() != SpeculationMode.NEVER;
-    if (isSpeculative) {
-      PlanNode optimistic = listPairs(ranked, groupId, rank.column(), columns).root();
+    Fragment listed = listCandidates(ranked);
+    if (isSpeculative()) {
+      PlanNode optimistic = listPairs(ranked).root();
       listed =
           listed.withRoot(
               new PlanNode.Speculation(optimistic, listed.root(), optimistic.outputTypes()),
-              columns);
+              listed.columns());
     }
     Fragment stored = reader.returnIds(listed, selection);
-    Fragment winners =
-        findWinners(
-            stored
-                .selectColumns(List.of(rowId, tieId, tieRank))
-                .addFilter(Expressions.createPredicate("is_not_null", tieId)),
-            tieId,
-            tieRank,
-            tieOrderings);
+    Fragment winners = findWinners(readNonNull(stored, candidateRank));
     Fragment losers =
         joinRows(
             JoinKind.ANTI,
@@ -180,84 +124,171 @@ final class RankingPlanner {
                 .selectColumns(List.of(rowId)),
             winners,
             List.of(Expressions.createPredicate("=", rowId, winners.columns().getFirst())));
-    Fragment pairs =
-        stored
-            .selectColumns(List.of(rowId, pairId))
-            .addFilter(Expressions.createPredicate("is_not_null", pairId));
     return new DroppedRows(
         losers,
-        isSpeculative ? pairs : null,
-        Lists.removeDuplicates(Ordering.getColumns(tieOrderings)),
-        keyStageId);
+        isSpeculative() ? readNonNull(stored, pairId) : null,
+        List.copyOf(tieColumns),
+        shuffled.getStageId());
+  }
+
+  private boolean isSpeculative() {
+    return !tieColumns.isEmpty() && reader.getSpeculationMode() != SpeculationMode.NEVER;
+  }
+
+  private List<ColumnReference> listKeyAndOrderColumns() {
+    return Lists.concat(selection.keys(), Ordering.getColumns(selection.orderings()));
+  }
+
+  private Fragment readNonNull(Fragment stored, ColumnReference column) {
+    return stored
+        .selectColumns(List.of(rowId, column))
+        .addFilter(Expressions.createPredicate("is_not_null", column));
+  }
+
+  private Fragment shuffleKeys(List<Assignment> keys) {
+    List<ColumnReference> columns = Lists.append(Ordering.getColumns(selection.orderings()), rowId);
+    List<ColumnReference> keyColumns = Lists.map(keys, Assignment::column);
+    Estimate size = context.estimateSize(selection.input());
+    Fragment frequentKeys =
+        spreadsKeys
+            ? reader.planFrequentKeys(
+                selection.input(), Lists.map(keys, Assignment::expression), size, List.of())
+            : null;
+    Fragment rows =
+        reader
+            .finishScan(
+                reader.readRows(
+                    selection.input(), listKeyAndOrderColumns(), reader.getKeyPurpose(), Map.of()))
+            .addProject(
+                Lists.removeDuplicates(Lists.concat(keys, Assignment.createIdentities(columns))));
+    Fragment marked =
+        frequentKeys == null
+            ? rows.addColumns(List.of(new Assignment(isSpread, Expressions.FALSE)))
+            : JoinPlanner.markEqualRows(context, rows, keyColumns, frequentKeys, isSpread);
+    return reader.shuffleKeys(
+        marked,
+        count ->
+            new Partitioning.HashOrSpread(
+                marked.getIndexes(keyColumns),
+                Fragment.getIndex(isSpread, marked.columns()),
+                marked.getIndexes(List.of(rowId)),
+                count),
+        selection);
+  }
+
+  /** Leaves only the keys with several rows for the sorts, and names each by its least row id. */
+  private Fragment findRepeatedRows(Fragment input, List<ColumnReference> keys) {
+    List<Assignment> aliases =
+        Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), key));
+    Expression isRepeat =
+        Expressions.createPredicate("or", Expressions.createPredicate("<>", rowId, groupId), isSpread);
+    return input
+        .addFirstRowMark(keys, List.of(), rowId, rowId, groupId)
+        .bufferRows(
+            rows -> {
+              Fragment repeats = rows.addFilter(isRepeat).addProject(aliases);
+              return joinRows(
+                  JoinKind.SEMI, rows, repeats, Expressions.matchNullSafely(keys, repeats.columns()));
+            })
+        .selectColumns(
+            Lists.removeDuplicates(
+                Lists.concat(
+                    Ordering.getColumns(selection.orderings()), List.of(rowId, groupId, isSpread))))
+        .addStep("select " + selection.limit() + " per key");
+  }
+
+  /** Adds the rank, and removes the rows that are kept for certain. */
+  private Fragment rankRows(Fragment rows) {
+    WindowFunction lastPosition = WindowFunction.createPeerCount(context.registry());
+    List<Ordering> orderings =
+        tieColumns.isEmpty() ? appendRowId(selection.orderings()) : selection.orderings();
+    Expression exceedsLimit =
+        Expressions.createPredicate(
+            ">", lastPosition.column(), Expressions.createBigint(selection.limit()));
+    return addWindow(rows, List.of(groupId), orderings, rank, lastPosition)
+        .addFilter(Expressions.createPredicate("or", exceedsLimit, isSpread))
+        .selectColumns(List.of(rowId, groupId, isSpread, rank.column()));
+  }
+
+  private Expression isRankWithinLimit() {
+    return Expressions.createPredicate("<=", rank.column(), limit);
+  }
+
+  /** Drops all of {@code ranked}, and makes those within the limit candidates. */
+  private Fragment listCandidates(Fragment ranked) {
+    Expression globalRank =
+        Expressions.createCall("case", DataType.INT, isSpread, Expressions.createInt(1), rank.column());
+    return ranked.addProject(
+        List.of(
+            new Assignment(rowId, rowId),
+            new Assignment(pairId, Expressions.createNull(pairId.type())),
+            new Assignment(isDropped, Expressions.TRUE),
+            new Assignment(candidateRank, Expressions.createIf(isRankWithinLimit(), globalRank))));
   }
 
   /** Keeps the tied rows with the least ids, and pairs each further tied row with the first one. */
-  private Fragment listPairs(
-      Fragment ranked,
-      ColumnReference groupId,
-      ColumnReference rank,
-      List<ColumnReference> columns) {
+  private Fragment listPairs(Fragment ranked) {
     WindowFunction tiePosition = createRowNumber();
     WindowFunction firstId =
         tiePosition.withCall(context.registry().createAlias(rowId), "first_value", List.of(rowId));
-    Expression isPaired =
-        Expressions.combineConjuncts(
-            List.of(
-                Expressions.createPredicate("<=", rank, limit),
-                Expressions.createPredicate("<>", rowId, firstId.column())));
-    Expression pairId = Expressions.createIf(isPaired, rowId);
-    Expression isDropped =
-        Expressions.createPredicate("not", isWithinLimit(rank, tiePosition.column()));
-    List<Expression> noTie =
-        Lists.map(columns.subList(3, 5), column -> Expressions.createNull(column.type()));
-    return addWindow(ranked, List.of(groupId, rank), appendRowId(List.of()), tiePosition, firstId)
+    Expression pair =
+        Expressions.createIf(
+            Expressions.combineConjuncts(
+                List.of(
+                    Expressions.createPredicate("not", isSpread),
+                    isRankWithinLimit(),
+                    Expressions.createPredicate("<>", rowId, firstId.column()))),
+            rowId);
+    Expression isLate =
+        Expressions.createPredicate("not", isWithinLimit(rank.column(), tiePosition.column()));
+    Expression spreadRank =
+        Expressions.createIf(
+            Expressions.createPredicate("and", isSpread, isRankWithinLimit()), Expressions.createInt(1));
+    return addWindow(
+            ranked, List.of(groupId, rank.column()), appendRowId(List.of()), tiePosition, firstId)
         .addExpand(
             List.of(
-                Lists.concat(List.of(rowId, pairId, isDropped), noTie),
-                Lists.concat(List.of(firstId.column(), pairId, Expressions.FALSE), noTie)),
-            columns)
-        .addFilter(
-            Expressions.combineDisjuncts(
+                List.of(rowId, pair, Expressions.createPredicate("or", isLate, isSpread), spreadRank),
                 List.of(
-                    columns.get(2), Expressions.createPredicate("is_not_null", columns.get(1)))));
+                    firstId.column(), pair, Expressions.FALSE, Expressions.createNull(DataType.INT))),
+            List.of(rowId, pairId, isDropped, candidateRank))
+        .addFilter(
+            Expressions.createPredicate(
+                "or", isDropped, Expressions.createPredicate("is_not_null", pairId)));
   }
 
-  /**
-   * Returns the ids of the tied rows that their values put within the limit, in their scan's task.
-   */
-  private Fragment findWinners(
-      Fragment tiedRows,
-      ColumnReference tieId,
-      ColumnReference tieRank,
-      List<Ordering> tieOrderings) {
+  /** Returns the ids of the candidates that are within the limit, in their scan's task. */
+  private Fragment findWinners(Fragment candidates) {
     List<Assignment> signs =
-        Ordering.assignZeroSigns(listFloatColumns(), context.registry(), context.factory());
-    List<ColumnReference> values = Lists.removeDuplicates(Ordering.getColumns(tieOrderings));
+        Ordering.assignZeroSigns(
+            Lists.filter(selection.input().getColumns(), tieColumns::contains),
+            context.registry(),
+            context.factory());
+    List<ColumnReference> values =
+        Lists.removeDuplicates(Lists.concat(listKeyAndOrderColumns(), tieColumns));
+    boolean isRare = isSpeculative() || tieColumns.isEmpty();
     Fragment rows =
         reader
-            .lookUpRows(tiedRows, rowId, selection.input(), Assignment.createIdentities(values))
+            .lookUpRows(
+                candidates, rowId, selection.input(), Assignment.createIdentities(values), isRare)
             .addColumns(signs);
-    // The first attempt has no tied rows, so it does not scan.
-    if (reader.getSpeculationMode() != SpeculationMode.NEVER) {
-      rows = rows.withTraits(tiedRows.traits()).addStep("look up ties");
+    // A task without candidates does not scan.
+    if (isRare) {
+      rows = rows.withTraits(candidates.traits()).addStep("look up ties");
     }
-    ColumnReference tiePosition = createRowNumber().column();
+    List<ColumnReference> laterKeys = Lists.concat(tieColumns, Lists.map(signs, Assignment::column));
     List<Ordering> orderings =
-        Lists.map(
-            Lists.concat(values, Lists.map(signs, Assignment::column)), Ordering::createAscending);
+        Lists.concat(selection.orderings(), Lists.map(laterKeys, Ordering::createAscending));
+    ColumnReference position = createRowNumber().column();
     TopN top =
         new TopN(
-            rows.toPlaceholder(),
-            List.of(tieId),
-            appendRowId(orderings),
-            selection.limit(),
-            tiePosition);
+            rows.toPlaceholder(), selection.keys(), appendRowId(orderings), selection.limit(), position);
     Fragment winners =
         context
             .raiseWorstCase(
-                new WindowPlanner(context).addTopN(rows, top, List.of(tieId)),
+                new WindowPlanner(context).addTopN(rows, top, selection.keys()),
                 context.estimateMaxSize(selection.input()).getByteCount())
-            .addFilter(isWithinLimit(tieRank, tiePosition))
+            .addFilter(isWithinLimit(candidateRank, position))
             .selectColumns(List.of(rowId));
     return reader
         .returnIds(winners, selection)

@@ -176,7 +176,7 @@ final class SourcePlanner {
     context.graph().addSortCost(input, size);
     List<Assignment> columns = listAssignments(lookup.read());
     if (choosePurpose(lookup.read()) == Purpose.ROWS) {
-      return reader.lookUpRows(input, lookup.rowId(), source.getPlan(), columns);
+      return reader.lookUpRows(input, lookup.rowId(), source.getPlan(), columns, false);
     }
     ExceptionIds ids = exceptions;
     if (ids != null && ids.isSpeculative() && ids.alignedSize() != null) {

@@ -1,5 +1,7 @@
 package io.lineal.planner.stage;
 
+import java.util.function.IntFunction;
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
@@ -46,8 +48,14 @@ final class SourceReader {
     CHECK,
     /** Any superset of the rows, for a consumer that has their ids. */
     LOOKUP,
+    /** Likewise, where most tasks are likely to have no id. */
+    RARE_LOOKUP,
     /** Some of the files, without row ids and selections. */
-    SAMPLE
+    SAMPLE;
+
+    boolean isLookup() {
+      return this == LOOKUP || this == RARE_LOOKUP;
+    }
   }
 
   /**
@@ -85,7 +93,7 @@ final class SourceReader {
   private final SpeculationMode speculationMode;
   private final SourceScans scans;
   private final TaskCount taskCount;
-  private final Map<SourceSelection, DroppedRows> selections = new IdentityHashMap<>();
+  private final IdentityHashMap<SourceSelection, DroppedRows> selections = new IdentityHashMap<>();
 
   SourceReader(
       StageContext context,
@@ -157,15 +165,15 @@ final class SourceReader {
     return isHashed ? RowDigests.assignHashes(keys, hashCount, context.registry()) : List.of();
   }
 
-  /** Shuffles {@code rows}, one for each row of the selection's input, by {@code keys}. */
-  Fragment shuffleKeys(Fragment rows, List<ColumnReference> keys, SourceSelection selection) {
+  /** Shuffles {@code rows}, one for each row of the selection's input. */
+  Fragment shuffleKeys(Fragment rows, IntFunction<Partitioning> partitioning, SourceSelection selection) {
     Estimate size = context.estimateSize(selection.input());
     double rowWidth = size.getRowWidth(rows.columns());
     double maxRowCount = context.estimateMaxSize(selection.input()).rowCount();
     Fragment shuffled =
         context
             .graph()
-            .shuffleByHash(context.raiseWorstCase(rows, maxRowCount * rowWidth), keys, size);
+            .shuffleRows(context.raiseWorstCase(rows, maxRowCount * rowWidth), partitioning, TaskCount.createForShuffle(0), size, "");
     shuffled.taskCount().raiseEstimate(context.sizing().countForState(size.rowCount() * rowWidth));
     return shuffled;
   }
@@ -180,7 +188,8 @@ final class SourceReader {
    * Adds {@code columns} of {@code plan} to each row of {@code input}, which is in its scan's task.
    */
   Fragment lookUpRows(
-      Fragment input, ColumnReference inputId, LogicalNode plan, List<Assignment> columns) {
+      Fragment input, ColumnReference inputId, LogicalNode plan, List<Assignment> columns, boolean isRare) {
+    Purpose purpose = isRare ? Purpose.RARE_LOOKUP : Purpose.LOOKUP;
     Set<ColumnReference> needed =
         Expressions.getColumns(Lists.map(columns, Assignment::expression));
     // A row that a filter or selection has dropped must not raise an error.
@@ -188,11 +197,11 @@ final class SourceReader {
       return input.bufferRows(
           rows -> {
             Fragment ids = rows.addProject(List.of(new Assignment(rowId, inputId)));
-            Pass pass = new Pass(Purpose.LOOKUP, taskCount, ids, Map.of());
+            Pass pass = new Pass(purpose, taskCount, ids, Map.of());
             return mergeRows(rows, inputId, readNode(plan, needed, pass), columns);
           });
     }
-    return mergeRows(input, inputId, readRows(plan, needed, Purpose.LOOKUP, Map.of()), columns);
+    return mergeRows(input, inputId, readRows(plan, needed, purpose, Map.of()), columns);
   }
 
   /** Adds {@code columns} of the row of {@code rows} that each row of {@code input} names. */
@@ -234,21 +243,23 @@ final class SourceReader {
                             Expressions.substituteColumns(item.expression(), mapping)))));
   }
 
-  /** Returns a broadcast of the frequent values of {@code keys}, and of {@code listedKeys}. */
-  Fragment planFrequentKeys(List<ColumnReference> keys, Estimate size, List<Fragment> listedKeys) {
+  /** Returns a broadcast of the frequent {@code values} in {@code plan}, and of {@code listedKeys}. */
+  Fragment planFrequentKeys(
+      LogicalNode plan, List<? extends Expression> values, Estimate size, List<Fragment> listedKeys) {
+    Set<ColumnReference> keys = Expressions.getColumns(values);
     List<Assignment> aliases =
-        Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), key));
+        Lists.map(values, value -> new Assignment(context.registry().createColumn("", value), value));
     FrequentKeyPlanner planner = new FrequentKeyPlanner(context);
-    if (hasFallibleUseOfSelection(keys)) {
-      Fragment rows = readRows(source.getPlan(), keys, Purpose.ROWS, Map.of());
+    if (hasFallibleUseOfSelection(plan, keys)) {
+      Fragment rows = readRows(plan, keys, Purpose.ROWS, Map.of());
       return planner.planFrequentKeys(
           rows, sample -> sample.addProject(aliases), 1, size, listedKeys);
     }
-    List<TableScan> tables = scans.listTableScans();
+    List<TableScan> tables = scans.listTableScans(plan);
     // A stored copy has no files to choose from.
     TaskCount sampleTasks = source.isStored() ? taskCount : planner.createTaskCount(tables);
     Pass pass = new Pass(Purpose.SAMPLE, sampleTasks, null, Map.of());
-    Fragment rows = readNode(source.getPlan(), keys, pass).addStep("sample " + source.getName());
+    Fragment rows = readNode(plan, keys, pass).addStep("sample " + source.getName());
     return planner.planFrequentKeys(
         rows,
         sample -> sample.addProject(aliases),
@@ -258,8 +269,8 @@ final class SourceReader {
   }
 
   /** A sample has rows that a selection drops, and these must not raise an error. */
-  private boolean hasFallibleUseOfSelection(List<ColumnReference> keys) {
-    List<LogicalNode> nodes = Plans.listNodes(source.getPlan());
+  private boolean hasFallibleUseOfSelection(LogicalNode plan, Set<ColumnReference> keys) {
+    List<LogicalNode> nodes = Plans.listNodes(plan);
     List<Expression> conjuncts =
         Lists.flatMap(Lists.filter(nodes, Filter.class::isInstance), LogicalNode::getExpressions);
     return nodes.stream()
@@ -278,7 +289,7 @@ final class SourceReader {
     if (scans.isLeaf(plan)) {
       return pass.purpose() == Purpose.SAMPLE
           ? scans.readSample(plan, columns, pass.taskCount())
-          : scans.readLeaf(plan, columns, pass.purpose() == Purpose.LOOKUP, pass.requestedIds());
+          : scans.readLeaf(plan, columns, pass.purpose(), pass.requestedIds());
     }
     SourceSelection selection = source.findSelection(plan);
     if (selection != null) {
@@ -286,7 +297,7 @@ final class SourceReader {
           selection.outputs(), columns, pass, used -> readSelected(plan, selection, used, pass));
     }
     return switch (plan) {
-      case Filter filter when pass.purpose() == Purpose.LOOKUP ->
+      case Filter filter when pass.purpose().isLookup() ->
           readNode(filter.input(), columns, pass);
       case Filter filter ->
           readNode(
@@ -356,7 +367,7 @@ final class SourceReader {
   private Fragment readSelected(
       LogicalNode node, SourceSelection selection, Set<ColumnReference> columns, Pass pass) {
     DroppedRows dropped =
-        pass.purpose() == Purpose.LOOKUP || pass.purpose() == Purpose.SAMPLE
+        pass.purpose().isLookup() || pass.purpose() == Purpose.SAMPLE
             ? DroppedRows.NONE
             : pass.overrides().get(selection);
     if (dropped == null) {

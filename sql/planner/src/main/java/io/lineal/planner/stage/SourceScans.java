@@ -39,9 +39,9 @@ final class SourceScans {
   private final RowSource source;
   private final ColumnReference rowId;
   private final TaskCount taskCount = TaskCount.createForScan(0);
-  private final Map<Scan, Integer> scanIndexes = new IdentityHashMap<>();
+  private final IdentityHashMap<Scan, Integer> scanIndexes = new IdentityHashMap<>();
   private final List<PinnedScan> scans = new ArrayList<>();
-  private final Map<LogicalNode, Fragment> copies = new IdentityHashMap<>();
+  private final IdentityHashMap<LogicalNode, Fragment> copies = new IdentityHashMap<>();
 
   /** Each adds the fields of a scan in the stage that is being planned to its earlier fields. */
   private final List<Runnable> pendingReads = new ArrayList<>();
@@ -55,7 +55,7 @@ final class SourceScans {
         context
             .sizing()
             .countForInput(
-                listTableScans().stream().mapToDouble(scan -> scan.splits().byteCount()).sum()));
+                listTableScans(source.getPlan()).stream().mapToDouble(scan -> scan.splits().byteCount()).sum()));
   }
 
   private void pinScans(LogicalNode plan, List<Expression> filters) {
@@ -71,8 +71,8 @@ final class SourceScans {
     return taskCount;
   }
 
-  List<TableScan> listTableScans() {
-    return Lists.map(scans, PinnedScan::scan);
+  List<TableScan> listTableScans(LogicalNode plan) {
+    return Lists.map(RowSource.listScans(plan), scan -> getScan(scan).scan());
   }
 
   /** Returns whether {@code plan} is a scan, or filters and projections of a text scan. */
@@ -97,19 +97,18 @@ final class SourceScans {
   /**
    * Returns the {@code requested} columns of a leaf, followed by the row id.
    *
-   * @param skipsDeletes whether the consumer asks only for rows that are not deleted
    * @param requestedIds the only rows of the source that may be emitted; null for all
    */
   Fragment readLeaf(
       LogicalNode leaf,
       Collection<ColumnReference> requested,
-      boolean skipsDeletes,
+      SourceReader.Purpose purpose,
       @Nullable Fragment requestedIds) {
     List<ColumnReference> columns = Lists.filter(leaf.getColumns(), requested::contains);
     Fragment rows =
         isTextPipeline(leaf)
             ? readCopy(leaf, columns)
-            : readScan((Scan) leaf, columns, skipsDeletes);
+            : readScan((Scan) leaf, columns, purpose);
     int scanIndex = Objects.requireNonNull(scanIndexes.get(RowSource.listScans(leaf).getFirst()));
     Expression offset = Expressions.createBigint(RowIds.getScanOffset(scanIndex));
     if (scanIndex > 0) {
@@ -133,7 +132,7 @@ final class SourceScans {
   Fragment readSample(
       LogicalNode leaf, Collection<ColumnReference> requested, TaskCount sampleTasks) {
     if (source.isStored()) {
-      return readLeaf(leaf, requested, false, null);
+      return readLeaf(leaf, requested, SourceReader.Purpose.ROWS, null);
     }
     Scan scan = (Scan) leaf;
     List<ColumnReference> columns = Lists.filter(scan.columns(), requested::contains);
@@ -146,18 +145,22 @@ final class SourceScans {
         .addColumns(List.of(new Assignment(rowId, Expressions.createNull(rowId.type()))));
   }
 
-  private Fragment readScan(Scan scan, List<ColumnReference> columns, boolean skipsDeletes) {
+  private Fragment readScan(Scan scan, List<ColumnReference> columns, SourceReader.Purpose purpose) {
     PinnedScan pinned = getScan(scan);
     List<Integer> fields = getFields(scan, columns);
     TableScan read = pinned.scan().withRowIds(fields, List.copyOf(pinned.earlierFields()));
-    pendingReads.add(() -> pinned.earlierFields().addAll(fields));
+    if (purpose == SourceReader.Purpose.RARE_LOOKUP) {
+      read = read.markAsRare();
+    } else {
+      pendingReads.add(() -> pinned.earlierFields().addAll(fields));
+    }
     List<ColumnReference> layout = Lists.append(columns, rowId);
     StageTraits traits = createTraits(scan, columns);
     if (!read.isLookup()) {
       context.graph().addSourceBytes(traits.inputBytes());
     }
     return new Fragment(
-        new PlanNode.Scan(skipsDeletes ? read.skipDeletes() : read, Fragment.getTypes(layout)),
+        new PlanNode.Scan(purpose.isLookup() ? read.skipDeletes() : read, Fragment.getTypes(layout)),
         layout,
         Distribution.ARBITRARY,
         taskCount,

@@ -15,7 +15,7 @@ final class SourceQueryGenerator {
   /** Rows with equal {@code i} are equal, and {@code j} decides the columns that break ties. */
   private static final String ROWS =
       """
-      SELECT nullif(i, 7) AS id,
+      SELECT if(i %% 5 = 0 AND i > 40, NULL, i) AS id,
         CASE WHEN i %% 5 = 0 THEN 'v7' WHEN i %% 23 > 0 THEN 'v' || pmod(hash(i), 90) END AS visitor,
         nullif(pmod(hash(i, %2$s), 3), 0) AS ts,
         array(NULL, '', repeat('u', 70) || 1, repeat('U', 70) || 1)[pmod(hash(j, 2), 4)] AS url,
@@ -73,8 +73,7 @@ final class SourceQueryGenerator {
   }
 
   /** Returns a deduplication by a random spelling, without anything above it. */
-  String generateSelection(String input) {
-    String keys = chooseText("id", "id", "id, visitor", "id, url", "id, cost", "id, context");
+  String generateSelection(String input, String keys) {
     return switch (random.nextInt(7)) {
       case 0, 1 -> "SELECT DISTINCT * FROM (%s)".formatted(input);
       case 2 ->
@@ -110,7 +109,7 @@ final class SourceQueryGenerator {
                   chooseText("amount", "string(int(amount) + 1)"),
                   input);
       case 5 -> generateGroups(input);
-      default -> generateSelection(input);
+      default -> generateSelection(input, chooseText("id", "id", "id, visitor", "id, url", "id, cost", "id, context", "visitor", "cost"));
     };
   }
 
