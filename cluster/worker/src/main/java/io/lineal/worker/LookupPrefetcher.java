@@ -138,7 +138,9 @@ final class LookupPrefetcher implements AutoCloseable {
           && later.taskCount() == stage.taskCount()
           && !startedStageIds.contains(later.id())) {
         PlanScans.listScans(later).stream()
-            .filter(scan -> scan.isLookup() && !scan.isRare() && scan.location().equals(first.location()))
+            .filter(
+                scan ->
+                    scan.isLookup() && !scan.isRare() && scan.location().equals(first.location()))
             .forEach(
                 scan -> batches.add(new ScannedBatch(new Lookup(stage.id(), later, scan), tasks)));
       }

@@ -1,12 +1,8 @@
 package io.lineal.worker;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.lineal.core.plan.PlanScans;
 import io.lineal.core.file.SplitManifest;
 import io.lineal.core.plan.JobPlan;
-import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.PlanScans;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
@@ -23,15 +19,17 @@ import io.lineal.storage.cache.InputCache;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the scans of one job get their bytes. A remote table that a lookup reads again passes
@@ -50,7 +48,8 @@ final class TableReaders implements AutoCloseable {
   private static final int PAGE_CACHE_HEAP_DIVISOR = 4;
 
   /** Tells the scans of one location apart, unless they read the same columns. */
-  private record ScannedColumns(String location, List<Integer> columns, @Nullable List<Integer> earlierColumns) {
+  private record ScannedColumns(
+      String location, List<Integer> columns, @Nullable List<Integer> earlierColumns) {
     ScannedColumns(TableScan scan) {
       this(scan.location(), scan.columns(), scan.pairedColumns());
     }
@@ -67,7 +66,9 @@ final class TableReaders implements AutoCloseable {
   /** By cached location, the stages that look it up and have not finished on this worker. */
   private final Map<String, Set<Integer>> lookupStageIds = new HashMap<>();
 
-  /** The scans whose ranges are kept, because a lookup in a later stage reads one of their columns. */
+  /**
+   * The scans whose ranges are kept, because a lookup in a later stage reads one of their columns.
+   */
   private final Set<ScannedColumns> rereadScans = ConcurrentHashMap.newKeySet();
 
   private final CountDownLatch closeSignal = new CountDownLatch(1);

@@ -261,7 +261,9 @@ public record TableScan(
     return deletes == null ? this : addOption(SKIPS_DELETES, "true");
   }
 
-  /** Returns a scan that most tasks do not open, and whose files are therefore not fetched ahead. */
+  /**
+   * Returns a scan that most tasks do not open, and whose files are therefore not fetched ahead.
+   */
   public TableScan markAsRare() {
     return addOption(IS_RARE, "true");
   }

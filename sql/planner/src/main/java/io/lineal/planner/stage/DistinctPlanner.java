@@ -1,8 +1,8 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.settings.PlannerSettings.SpeculationMode;
 import io.lineal.core.type.DataType;

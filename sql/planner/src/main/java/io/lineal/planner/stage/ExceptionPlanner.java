@@ -122,7 +122,8 @@ final class ExceptionPlanner {
     List<Assignment> literals = new ArrayList<>();
     List<ColumnReference> keys = assignColumns(criteria.partitionKeys(), literals);
     Fragment producer =
-        JoinPlanner.markEqualRows(context, input, columns, planFrequentKeys(columns, size), isSpread)
+        JoinPlanner.markEqualRows(
+                context, input, columns, planFrequentKeys(columns, size), isSpread)
             .addColumns(literals);
     marks.add(
         Expressions.combineConjuncts(
@@ -146,7 +147,9 @@ final class ExceptionPlanner {
   }
 
   private Fragment planFrequentKeys(List<ColumnReference> keys, Estimate size) {
-    return reader.planFrequentKeys(reader.getSource().getPlan(), keys,
+    return reader.planFrequentKeys(
+        reader.getSource().getPlan(),
+        keys,
         size,
         IntStream.range(0, criteria.matches().size())
             .filter(this::listsPartitionKeys)

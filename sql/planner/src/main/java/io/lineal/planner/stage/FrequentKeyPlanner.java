@@ -113,8 +113,8 @@ record FrequentKeyPlanner(StageContext context) {
     return sampleFiles(scan.getFileList(), context.sizing().slotCount());
   }
 
-  /** Returns whether one value of {@code keys} may have more rows than a partition should. */
-  boolean mayFillPartition(List<ColumnReference> keys, Estimate size) {
+  /** Returns whether rows of {@code size} get several partitions, which a key can make uneven. */
+  boolean hasSeveralPartitions(Estimate size) {
     return countPartitions(size) > 1;
   }
 

@@ -1,6 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.LogicalNode.Nearest;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -161,7 +160,12 @@ final class JoinPlanner {
   }
 
   /** Appends {@code mark}, which says whether {@code values} has a row equal to {@code keys}. */
-  static Fragment markEqualRows(StageContext context, Fragment rows, List<ColumnReference> keys, Fragment values, ColumnReference mark) {
+  static Fragment markEqualRows(
+      StageContext context,
+      Fragment rows,
+      List<ColumnReference> keys,
+      Fragment values,
+      ColumnReference mark) {
     Join join =
         new Join(
             JoinKind.MARK,

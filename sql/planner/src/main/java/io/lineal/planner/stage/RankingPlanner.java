@@ -1,9 +1,8 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.statistics.Estimate;
-import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.settings.PlannerSettings.SpeculationMode;
@@ -20,6 +19,7 @@ import io.lineal.planner.logical.Ordering;
 import io.lineal.planner.logical.SourceSelection;
 import io.lineal.planner.logical.WindowFunction;
 import io.lineal.planner.stage.SourceReader.DroppedRows;
+import io.lineal.planner.statistics.Estimate;
 import java.util.List;
 import java.util.Map;
 
@@ -27,10 +27,10 @@ import java.util.Map;
  * Finds the rows of a row source that are not among the first k of their key. It shuffles only the
  * keys, the order columns and the row ids.
  *
- * <p>That leaves two kinds of candidates undecided: the rows that tie across rank k, and the first k
- * in each task of a frequent key, whose rows are spread. They are listed as dropped, a lookup gives
- * them all their values, and a top-N lists the winners again. The first attempt may instead assume
- * tied rows to be equal, which the checking read verifies. With k = 1:
+ * <p>That leaves two kinds of candidates undecided: the rows that tie across rank k, and the first
+ * k in each task of a frequent key, whose rows are spread. They are listed as dropped, a lookup
+ * gives them all their values, and a top-N lists the winners again. The first attempt may instead
+ * assume tied rows to be equal, which the checking read verifies. With k = 1:
  *
  * <pre>
  * row id  key  order   first attempt         other attempts
@@ -82,7 +82,8 @@ final class RankingPlanner {
                     Lists.filter(columns, column -> column.type().containsFloatingPoint())))
             : List.of();
     spreadsKeys =
-        new FrequentKeyPlanner(context).mayFillPartition(selection.keys(), context.estimateSize(selection.input()));
+        new FrequentKeyPlanner(context)
+            .hasSeveralPartitions(context.estimateSize(selection.input()));
     isSpread = registry.createColumn("", DataType.BOOLEAN, List.of());
     groupId = registry.createAlias(rowId);
     rank = WindowFunction.createRank(registry);
@@ -93,8 +94,7 @@ final class RankingPlanner {
 
   DroppedRows planDroppedRows() {
     List<Assignment> words = reader.createDigest(selection);
-    List<Assignment> keys =
-        words.isEmpty() ? Assignment.createIdentities(selection.keys()) : words;
+    List<Assignment> keys = words.isEmpty() ? Assignment.createIdentities(selection.keys()) : words;
     Fragment shuffled = shuffleKeys(keys);
     Fragment ranked = rankRows(findRepeatedRows(shuffled, Lists.map(keys, Assignment::column)));
     if (tieColumns.isEmpty() && !spreadsKeys) {
@@ -181,14 +181,18 @@ final class RankingPlanner {
     List<Assignment> aliases =
         Lists.map(keys, key -> new Assignment(context.registry().createAlias(key), key));
     Expression isRepeat =
-        Expressions.createPredicate("or", Expressions.createPredicate("<>", rowId, groupId), isSpread);
+        Expressions.createPredicate(
+            "or", Expressions.createPredicate("<>", rowId, groupId), isSpread);
     return input
         .addFirstRowMark(keys, List.of(), rowId, rowId, groupId)
         .bufferRows(
             rows -> {
               Fragment repeats = rows.addFilter(isRepeat).addProject(aliases);
               return joinRows(
-                  JoinKind.SEMI, rows, repeats, Expressions.matchNullSafely(keys, repeats.columns()));
+                  JoinKind.SEMI,
+                  rows,
+                  repeats,
+                  Expressions.matchNullSafely(keys, repeats.columns()));
             })
         .selectColumns(
             Lists.removeDuplicates(
@@ -217,7 +221,8 @@ final class RankingPlanner {
   /** Drops all of {@code ranked}, and makes those within the limit candidates. */
   private Fragment listCandidates(Fragment ranked) {
     Expression globalRank =
-        Expressions.createCall("case", DataType.INT, isSpread, Expressions.createInt(1), rank.column());
+        Expressions.createCall(
+            "case", DataType.INT, isSpread, Expressions.createInt(1), rank.column());
     return ranked.addProject(
         List.of(
             new Assignment(rowId, rowId),
@@ -243,14 +248,19 @@ final class RankingPlanner {
         Expressions.createPredicate("not", isWithinLimit(rank.column(), tiePosition.column()));
     Expression spreadRank =
         Expressions.createIf(
-            Expressions.createPredicate("and", isSpread, isRankWithinLimit()), Expressions.createInt(1));
+            Expressions.createPredicate("and", isSpread, isRankWithinLimit()),
+            Expressions.createInt(1));
     return addWindow(
             ranked, List.of(groupId, rank.column()), appendRowId(List.of()), tiePosition, firstId)
         .addExpand(
             List.of(
-                List.of(rowId, pair, Expressions.createPredicate("or", isLate, isSpread), spreadRank),
                 List.of(
-                    firstId.column(), pair, Expressions.FALSE, Expressions.createNull(DataType.INT))),
+                    rowId, pair, Expressions.createPredicate("or", isLate, isSpread), spreadRank),
+                List.of(
+                    firstId.column(),
+                    pair,
+                    Expressions.FALSE,
+                    Expressions.createNull(DataType.INT))),
             List.of(rowId, pairId, isDropped, candidateRank))
         .addFilter(
             Expressions.createPredicate(
@@ -276,13 +286,18 @@ final class RankingPlanner {
     if (isRare) {
       rows = rows.withTraits(candidates.traits()).addStep("look up ties");
     }
-    List<ColumnReference> laterKeys = Lists.concat(tieColumns, Lists.map(signs, Assignment::column));
+    List<ColumnReference> laterKeys =
+        Lists.concat(tieColumns, Lists.map(signs, Assignment::column));
     List<Ordering> orderings =
         Lists.concat(selection.orderings(), Lists.map(laterKeys, Ordering::createAscending));
     ColumnReference position = createRowNumber().column();
     TopN top =
         new TopN(
-            rows.toPlaceholder(), selection.keys(), appendRowId(orderings), selection.limit(), position);
+            rows.toPlaceholder(),
+            selection.keys(),
+            appendRowId(orderings),
+            selection.limit(),
+            position);
     Fragment winners =
         context
             .raiseWorstCase(

@@ -1,9 +1,8 @@
 package io.lineal.planner.stage;
 
-import java.util.function.IntFunction;
-import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.settings.PlannerSettings.SpeculationMode;
 import io.lineal.core.table.TableScan;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,14 +166,20 @@ final class SourceReader {
   }
 
   /** Shuffles {@code rows}, one for each row of the selection's input. */
-  Fragment shuffleKeys(Fragment rows, IntFunction<Partitioning> partitioning, SourceSelection selection) {
+  Fragment shuffleKeys(
+      Fragment rows, IntFunction<Partitioning> partitioning, SourceSelection selection) {
     Estimate size = context.estimateSize(selection.input());
     double rowWidth = size.getRowWidth(rows.columns());
     double maxRowCount = context.estimateMaxSize(selection.input()).rowCount();
     Fragment shuffled =
         context
             .graph()
-            .shuffleRows(context.raiseWorstCase(rows, maxRowCount * rowWidth), partitioning, TaskCount.createForShuffle(0), size, "");
+            .shuffleRows(
+                context.raiseWorstCase(rows, maxRowCount * rowWidth),
+                partitioning,
+                TaskCount.createForShuffle(0),
+                size,
+                "");
     shuffled.taskCount().raiseEstimate(context.sizing().countForState(size.rowCount() * rowWidth));
     return shuffled;
   }
@@ -188,7 +194,11 @@ final class SourceReader {
    * Adds {@code columns} of {@code plan} to each row of {@code input}, which is in its scan's task.
    */
   Fragment lookUpRows(
-      Fragment input, ColumnReference inputId, LogicalNode plan, List<Assignment> columns, boolean isRare) {
+      Fragment input,
+      ColumnReference inputId,
+      LogicalNode plan,
+      List<Assignment> columns,
+      boolean isRare) {
     Purpose purpose = isRare ? Purpose.RARE_LOOKUP : Purpose.LOOKUP;
     Set<ColumnReference> needed =
         Expressions.getColumns(Lists.map(columns, Assignment::expression));
@@ -243,12 +253,18 @@ final class SourceReader {
                             Expressions.substituteColumns(item.expression(), mapping)))));
   }
 
-  /** Returns a broadcast of the frequent {@code values} in {@code plan}, and of {@code listedKeys}. */
+  /**
+   * Returns a broadcast of the frequent {@code values} in {@code plan}, and of {@code listedKeys}.
+   */
   Fragment planFrequentKeys(
-      LogicalNode plan, List<? extends Expression> values, Estimate size, List<Fragment> listedKeys) {
+      LogicalNode plan,
+      List<? extends Expression> values,
+      Estimate size,
+      List<Fragment> listedKeys) {
     Set<ColumnReference> keys = Expressions.getColumns(values);
     List<Assignment> aliases =
-        Lists.map(values, value -> new Assignment(context.registry().createColumn("", value), value));
+        Lists.map(
+            values, value -> new Assignment(context.registry().createColumn("", value), value));
     FrequentKeyPlanner planner = new FrequentKeyPlanner(context);
     if (hasFallibleUseOfSelection(plan, keys)) {
       Fragment rows = readRows(plan, keys, Purpose.ROWS, Map.of());
@@ -297,8 +313,7 @@ final class SourceReader {
           selection.outputs(), columns, pass, used -> readSelected(plan, selection, used, pass));
     }
     return switch (plan) {
-      case Filter filter when pass.purpose().isLookup() ->
-          readNode(filter.input(), columns, pass);
+      case Filter filter when pass.purpose().isLookup() -> readNode(filter.input(), columns, pass);
       case Filter filter ->
           readNode(
                   filter.input(),

@@ -21,7 +21,6 @@ import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +54,9 @@ final class SourceScans {
         context
             .sizing()
             .countForInput(
-                listTableScans(source.getPlan()).stream().mapToDouble(scan -> scan.splits().byteCount()).sum()));
+                listTableScans(source.getPlan()).stream()
+                    .mapToDouble(scan -> scan.splits().byteCount())
+                    .sum()));
   }
 
   private void pinScans(LogicalNode plan, List<Expression> filters) {
@@ -106,9 +107,7 @@ final class SourceScans {
       @Nullable Fragment requestedIds) {
     List<ColumnReference> columns = Lists.filter(leaf.getColumns(), requested::contains);
     Fragment rows =
-        isTextPipeline(leaf)
-            ? readCopy(leaf, columns)
-            : readScan((Scan) leaf, columns, purpose);
+        isTextPipeline(leaf) ? readCopy(leaf, columns) : readScan((Scan) leaf, columns, purpose);
     int scanIndex = Objects.requireNonNull(scanIndexes.get(RowSource.listScans(leaf).getFirst()));
     Expression offset = Expressions.createBigint(RowIds.getScanOffset(scanIndex));
     if (scanIndex > 0) {
@@ -145,7 +144,8 @@ final class SourceScans {
         .addColumns(List.of(new Assignment(rowId, Expressions.createNull(rowId.type()))));
   }
 
-  private Fragment readScan(Scan scan, List<ColumnReference> columns, SourceReader.Purpose purpose) {
+  private Fragment readScan(
+      Scan scan, List<ColumnReference> columns, SourceReader.Purpose purpose) {
     PinnedScan pinned = getScan(scan);
     List<Integer> fields = getFields(scan, columns);
     TableScan read = pinned.scan().withRowIds(fields, List.copyOf(pinned.earlierFields()));
@@ -160,7 +160,8 @@ final class SourceScans {
       context.graph().addSourceBytes(traits.inputBytes());
     }
     return new Fragment(
-        new PlanNode.Scan(purpose.isLookup() ? read.skipDeletes() : read, Fragment.getTypes(layout)),
+        new PlanNode.Scan(
+            purpose.isLookup() ? read.skipDeletes() : read, Fragment.getTypes(layout)),
         layout,
         Distribution.ARBITRARY,
         taskCount,

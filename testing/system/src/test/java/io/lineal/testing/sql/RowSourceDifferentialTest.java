@@ -84,7 +84,10 @@ class RowSourceDifferentialTest {
       SourceQueryGenerator generator = new SourceQueryGenerator(new Random(seed), TABLES);
       String sql =
           "SELECT * FROM (%s) LEFT JOIN orders USING (visitor)"
-              .formatted(generator.generateSelection("SELECT * FROM copies WHERE id > 0", generator.chooseText("id", "id, cost", "id, context")));
+              .formatted(
+                  generator.generateSelection(
+                      "SELECT * FROM copies WHERE id > 0",
+                      generator.chooseText("id", "id, cost", "id, context")));
       JobPlan plan = PlanRunner.planQuery(sql, catalog, chooseSettings(generator));
       assertThat(PlanRunner.runPlan(plan, seed, 1L << 30, spillDirectory).isRefuted())
           .as("seed %d: %s", seed, sql)

@@ -109,7 +109,18 @@ final class SourceQueryGenerator {
                   chooseText("amount", "string(int(amount) + 1)"),
                   input);
       case 5 -> generateGroups(input);
-      default -> generateSelection(input, chooseText("id", "id", "id, visitor", "id, url", "id, cost", "id, context", "visitor", "cost"));
+      default ->
+          generateSelection(
+              input,
+              chooseText(
+                  "id",
+                  "id",
+                  "id, visitor",
+                  "id, url",
+                  "id, cost",
+                  "id, context",
+                  "visitor",
+                  "cost"));
     };
   }
 
