@@ -3,6 +3,8 @@ package io.lineal.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Collectors;
+import java.sql.SQLException;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.planner.logical.Lists;
@@ -155,6 +157,25 @@ class MetadataDeleteTest {
         .containsEntry("deleted-data-files", "3")
         .containsEntry("added-records", "7")
         .containsEntry("total-records", "17");
+  }
+
+  @Test
+  void deleteFilesStillApplyToTheOtherFiles() throws IOException, SQLException {
+    warehouse.runJob("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT id FROM range(0, 10, 1, 1)");
+    for (int start = 10; start < 40; start += 10) {
+      warehouse.runJob("INSERT INTO t SELECT id + %d FROM range(0, 10, 1, 1)".formatted(start));
+    }
+    String positions =
+        warehouse.listFiles("t").stream()
+            .map(file -> "SELECT '%s' file_path, 5::BIGINT pos".formatted(file.location()))
+            .sorted()
+            .collect(Collectors.joining(" UNION ALL "));
+    new ForeignDeletes(warehouse, "t", directory.resolve("deletes.parquet"))
+        .deletePositions(positions, 4);
+    corruptFiles("0");
+    warehouse.runJob("DELETE FROM t WHERE id < 13");
+    assertThat(warehouse.readRows("SELECT count(*), min(id), count_if(id % 10 = 5) FROM t"))
+        .containsExactly("24|13|0");
   }
 
   @Test
