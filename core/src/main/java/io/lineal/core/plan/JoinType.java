@@ -19,5 +19,10 @@ public enum JoinType {
    * and the residual select the candidates. Without a match, the mark is NULL if a candidate exists
    * and the probe value or some candidate's value is NULL.
    */
-  NULL_AWARE_MARK
+  NULL_AWARE_MARK;
+
+  /** Returns whether each output row follows from one probe row and the whole build side. */
+  public boolean isPerProbeRow() {
+    return this != BUILD_OUTER && this != FULL_OUTER && this != BUILD_SEMI && this != BUILD_ANTI;
+  }
 }

@@ -23,16 +23,6 @@ import org.jspecify.annotations.Nullable;
  * a task's rows do not depend on which tasks run with it. See journal/task-fusion.md.
  */
 public final class FusedPlan {
-  private static final Set<JoinType> BROADCAST_JOIN_TYPES =
-      Set.of(
-          JoinType.INNER,
-          JoinType.PROBE_OUTER,
-          JoinType.PROBE_SEMI,
-          JoinType.PROBE_ANTI,
-          JoinType.SINGLE,
-          JoinType.MARK,
-          JoinType.NULL_AWARE_MARK);
-
   /** Each output row of these has a build row, but not always a probe row. */
   private static final Set<JoinType> BUILD_JOIN_TYPES =
       Set.of(JoinType.BUILD_OUTER, JoinType.BUILD_SEMI, JoinType.BUILD_ANTI);
@@ -92,7 +82,7 @@ public final class FusedPlan {
   private static boolean isFusableJoin(PlanNode.Join join) {
     return (join.residual() == null || isRepeatable(List.of(join.residual())))
         && (isBroadcast(join)
-            ? (BROADCAST_JOIN_TYPES.contains(join.type()) && join.nearest() == null)
+            ? (join.type().isPerProbeRow() && join.nearest() == null)
             : (join.type() != JoinType.FULL_OUTER && join.type() != JoinType.NULL_AWARE_MARK));
   }
 

@@ -298,7 +298,7 @@ record OutputPlanner(StageContext context) {
       Fragment rows, List<ColumnReference> keys, Estimate size, TableLayout layout) {
     double targetBytes = layout.fileOptions().targetFileBytes();
     RoutePlanner router = new RoutePlanner(context, rows, keys, size, targetBytes);
-    if (!router.isWorthwhile()) {
+    if (!router.isWorthwhile(layout.partitionFields())) {
       return null;
     }
     double partitionsPerTask =

@@ -3,7 +3,6 @@ package io.lineal.planner.stage;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
@@ -11,7 +10,6 @@ import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,16 +19,6 @@ import java.util.stream.Stream;
  * storing its rows. That stage decodes only the columns that it needs.
  */
 final class Rescans {
-  private static final Set<JoinType> STREAMING_JOIN_TYPES =
-      Set.of(
-          JoinType.INNER,
-          JoinType.PROBE_OUTER,
-          JoinType.PROBE_SEMI,
-          JoinType.PROBE_ANTI,
-          JoinType.SINGLE,
-          JoinType.MARK,
-          JoinType.NULL_AWARE_MARK);
-
   /** {@code columns} has, for each output of {@code node}, its index in the original node. */
   private record Pruned(PlanNode node, List<Integer> columns) {
     Expression bindExpression(Expression expression) {
@@ -75,7 +63,7 @@ final class Rescans {
   private static boolean isStreaming(PlanNode.Join join) {
     return join.build() instanceof PlanNode.BroadcastRead
         && join.nearest() == null
-        && STREAMING_JOIN_TYPES.contains(join.type());
+        && join.type().isPerProbeRow();
   }
 
   /**

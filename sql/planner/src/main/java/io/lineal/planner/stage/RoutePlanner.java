@@ -6,7 +6,9 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.WindowCall.BoundKind;
+import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.RowIds;
+import io.lineal.core.table.Transform;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;
@@ -54,10 +56,11 @@ record RoutePlanner(
   private static final double MIN_OUTPUT_SIZE = 0.25;
 
   private static final double ASSUMED_MOVED_SHARE = 0.1;
+  private static final double MIN_RANGE_SHARE = 0.5;
   private static final double MAX_COUNTED_WIDTH_SHARE = 0.25;
 
   /** Returns whether the further scans are possible, and cheap beside a shuffle of all rows. */
-  boolean isWorthwhile() {
+  boolean isWorthwhile(List<PartitionField> fields) {
     if (size.getByteCount() < MIN_OUTPUT_SIZE * targetFileBytes || !Rescans.canRescan(rows)) {
       return false;
     }
@@ -72,7 +75,16 @@ record RoutePlanner(
             column -> countScannedColumns(Lists.append(keys, column)) > countedColumnCount);
     return size.getByteCount() >= Math.min(rows.traits().inputBytes() / 2, fileBytes)
         && size.getRowWidth(otherColumns)
-            >= (1 - MAX_COUNTED_WIDTH_SHARE) * size.getRowWidth(rows.columns());
+            >= (1 - MAX_COUNTED_WIDTH_SHARE) * size.getRowWidth(rows.columns())
+        && mayFollowPartitions(fields);
+  }
+
+  /** If all rows move, the counts are wasted. Without a sample, only a hash predicts that. */
+  private boolean mayFollowPartitions(List<PartitionField> fields) {
+    double share = size.measureRangeShare(keys);
+    return Double.isNaN(share)
+        ? fields.stream().noneMatch(field -> field.transform().kind() == Transform.Kind.BUCKET)
+        : share >= MIN_RANGE_SHARE;
   }
 
   private int countScannedColumns(List<ColumnReference> columns) {

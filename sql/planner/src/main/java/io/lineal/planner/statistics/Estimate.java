@@ -112,6 +112,14 @@ public record Estimate(double rowCount, Map<ColumnReference, ColumnEstimate> col
     return SampledEstimates.measureMaxShare(this, keys);
   }
 
+  /**
+   * Returns the share of the rows whose {@code keys} are the most frequent ones of their sampled
+   * range, which is near 1 if the table is clustered by them. NaN if the pilot has no sample.
+   */
+  public double measureRangeShare(List<? extends Expression> keys) {
+    return SampledEstimates.measureRangeShare(this, keys);
+  }
+
   Estimate mapColumns(BiFunction<ColumnReference, ColumnEstimate, ColumnEstimate> mapper) {
     Map<ColumnReference, ColumnEstimate> newColumns = new HashMap<>(columns);
     newColumns.replaceAll(mapper);

@@ -25,6 +25,7 @@ import io.lineal.planner.logical.ScanPruning;
 import io.lineal.planner.statistics.SampledValue.Rows;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -46,7 +47,7 @@ public final class Pilot {
   /**
    * Describes the rows that pass a question's filters, and the values of its expression in them.
    */
-  private record Answer(long rowCount, double byteCount, double maxShare) {}
+  private record Answer(long rowCount, double byteCount, double maxShare, double rangeShare) {}
 
   /** A slot scans this much in about a second, beside which a sample costs little. */
   private static final long MIN_BYTES_PER_SLOT = 128 << 20;
@@ -110,6 +111,14 @@ public final class Pilot {
   double measureMaxShare(SampledValue hash) {
     Answer answer = findAnswer(hash.rows(), hash.rows().filters(), hash.value());
     return answer == null ? 0 : answer.maxShare();
+  }
+
+  /** Returns the share of the rows with the most frequent BIGINT of their own range, or NaN. */
+  double measureRangeShare(SampledValue hash) {
+    Answer answer = findAnswer(hash.rows(), hash.rows().filters(), hash.value());
+    return answer == null || answer.rowCount() < MIN_EVIDENCE_ROW_COUNT
+        ? Double.NaN
+        : answer.rangeShare();
   }
 
   private @Nullable Answer findAnswer(Rows rows, List<Expression> filters, Expression value) {
@@ -195,6 +204,7 @@ public final class Pilot {
     var evaluator =
         factory.getFunctions().compileExpression(question.value(), factory.getEnvironment());
     long rowCount = 0;
+    long rangeModeCount = 0;
     double byteCount = 0;
     Map<Long, IntSummaryStatistics> rangesByHash = new HashMap<>();
     for (int index = 0; index < ranges.size(); index++) {
@@ -209,11 +219,14 @@ public final class Pilot {
       if (rows.length > 0 && question.value() instanceof Expression.Call) {
         Column values = evaluator.evaluate(range.gatherRows(rows, 0, rows.length)).flatten();
         if (values instanceof LongColumn hashes) {
+          Map<Long, Integer> countsByHash = new HashMap<>();
           for (int row = 0; row < rows.length; row++) {
             rangesByHash
                 .computeIfAbsent(hashes.values()[row], _ -> new IntSummaryStatistics())
                 .accept(index);
+            countsByHash.merge(hashes.values()[row], 1, Integer::sum);
           }
+          rangeModeCount += Collections.max(countsByHash.values());
         } else if (values instanceof BytesColumn bytes) {
           byteCount +=
               bytes.offsets()[rows.length]
@@ -225,7 +238,8 @@ public final class Pilot {
     return new Answer(
         rowCount,
         byteCount,
-        (double) countMostFrequent(rangesByHash.values()) / Math.max(rowCount, 1));
+        (double) countMostFrequent(rangesByHash.values()) / Math.max(rowCount, 1),
+        (double) rangeModeCount / Math.max(rowCount, 1));
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a table's columns through the operators, and replaces guesses about them by the pilot's
@@ -115,10 +116,19 @@ final class SampledEstimates {
   }
 
   static double measureMaxShare(Estimate input, List<? extends Expression> keys) {
-    SampledValue hash =
-        SampledValue.resolveValue(
-            Expressions.createCall("xxhash64", DataType.BIGINT, keys.toArray(Expression[]::new)),
-            input);
+    SampledValue hash = resolveHash(input, keys);
     return hash == null ? 0 : Measurements.getCurrent().getPilot().measureMaxShare(hash);
+  }
+
+  static double measureRangeShare(Estimate input, List<? extends Expression> keys) {
+    SampledValue hash = resolveHash(input, keys);
+    return hash == null ? Double.NaN : Measurements.getCurrent().getPilot().measureRangeShare(hash);
+  }
+
+  private static @Nullable SampledValue resolveHash(
+      Estimate input, List<? extends Expression> keys) {
+    return SampledValue.resolveValue(
+        Expressions.createCall("xxhash64", DataType.BIGINT, keys.toArray(Expression[]::new)),
+        input);
   }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partitioned or sorted write of a scan or lookup moves only the rows that it has to. */
@@ -77,6 +78,27 @@ class RoutedWriteTest {
   void inputInAnotherOrderMovesOnceAndGivesOneFilePerPartition() {
     assertThat(countMovedRows(writeTable("mixed", "TABLE events", Map.of()))).isEqualTo(ROW_COUNT);
     assertThat(warehouse.listFiles("t")).hasSize(12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "late_day, always, true",
+    "mixed, always, false",
+    "'bucket(64, day)', always, true",
+    "'bucket(64, id)', never, false"
+  })
+  void rowsAreCountedOnlyIfTheyMayFollowThePartitions(
+      String partitioning, String pilot, boolean isRouted) {
+    for (String query : List.of("TABLE events", QUERIES.getLast())) {
+      JobStatus job =
+          writeTable(
+              partitioning,
+              query.replace("coalesce(n, 0) mixed", "mixed, n"),
+              Map.of("plan.pilot", pilot, "scan.late_materialization", "exceptions"));
+      assertThat(job.stages().stream().anyMatch(stage -> stage.description().contains("route")))
+          .as(query)
+          .isEqualTo(isRouted);
+    }
   }
 
   @Test
