@@ -24,7 +24,6 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.smile.SmileFactory;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
-import io.lineal.core.table.TableTarget;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -149,9 +148,12 @@ public final class Serialization {
               DeserializationConfig config,
               BeanDescription type,
               JsonDeserializer<?> deserializer) {
-            return type.getBeanClass() == TableTarget.class
-                ? new LegacyTargetDeserializer(deserializer)
-                : deserializer;
+Migration migration = type.getClassAnnotations().get(Migration.class);
+ try {
+ return migration == null ? deserializer : migration.value().getConstructor(JsonDeserializer.class).newInstance(deserializer);
+ } catch (ReflectiveOperationException e) {
+ throw new IllegalStateException("Cannot create the migration of " + type.getBeanClass(), e);
+ }
           }
         };
     return mapper

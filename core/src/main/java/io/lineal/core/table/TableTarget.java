@@ -1,5 +1,7 @@
 package io.lineal.core.table;
 
+import io.lineal.core.Migration;
+
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     them; a null element matches every value of its partition field
  * @param change what ALTER and DROP statements add to the commit; null if there are none
  */
+@Migration(LegacyTargetDeserializer.class)
 public record TableTarget(
     String name,
     WriteMode mode,

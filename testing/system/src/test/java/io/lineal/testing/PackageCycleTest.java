@@ -24,7 +24,7 @@ class PackageCycleTest {
 
   /** The dependencies that close the remaining cycles. Remove entries, and never add one. */
   private static final List<String> TOLERATED_DEPENDENCIES =
-      List.of("core -> core.table", "core.plan -> core.table", "planner.stage -> planner");
+      List.of("core.plan -> core.table", "planner.stage -> planner");
 
   /** The value of an edge names one pair of classes that causes it. */
   private static final MutableValueGraph<String, String> PACKAGES =

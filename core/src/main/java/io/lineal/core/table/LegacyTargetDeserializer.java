@@ -1,4 +1,6 @@
-package io.lineal.core;
+package io.lineal.core.table;
+
+import io.lineal.core.Serialization;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -13,10 +15,10 @@ import java.util.List;
 import java.util.Map;
 
 /** Also reads the flat table target that releases up to 0.3.0 stored in the job log. */
-final class LegacyTargetDeserializer extends DelegatingDeserializer {
+public final class LegacyTargetDeserializer extends DelegatingDeserializer {
   private static final long serialVersionUID = 1;
 
-  LegacyTargetDeserializer(JsonDeserializer<?> delegate) {
+  public LegacyTargetDeserializer(JsonDeserializer<?> delegate) {
     super(delegate);
   }
 
