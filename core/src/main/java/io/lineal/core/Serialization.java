@@ -148,12 +148,18 @@ public final class Serialization {
               DeserializationConfig config,
               BeanDescription type,
               JsonDeserializer<?> deserializer) {
-Migration migration = type.getClassAnnotations().get(Migration.class);
- try {
- return migration == null ? deserializer : migration.value().getConstructor(JsonDeserializer.class).newInstance(deserializer);
- } catch (ReflectiveOperationException e) {
- throw new IllegalStateException("Cannot create the migration of " + type.getBeanClass(), e);
- }
+            Migration migration = type.getClassAnnotations().get(Migration.class);
+            try {
+              return migration == null
+                  ? deserializer
+                  : migration
+                      .value()
+                      .getConstructor(JsonDeserializer.class)
+                      .newInstance(deserializer);
+            } catch (ReflectiveOperationException e) {
+              throw new IllegalStateException(
+                  "Cannot create the migration of " + type.getBeanClass(), e);
+            }
           }
         };
     return mapper

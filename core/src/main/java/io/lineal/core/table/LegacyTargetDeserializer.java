@@ -1,15 +1,12 @@
 package io.lineal.core.table;
 
-import io.lineal.core.Serialization;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.lineal.core.table.PartitionField;
-import io.lineal.core.table.TableLayout;
+import io.lineal.core.Serialization;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

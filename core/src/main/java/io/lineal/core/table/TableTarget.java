@@ -1,7 +1,6 @@
 package io.lineal.core.table;
 
 import io.lineal.core.Migration;
-
 import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;

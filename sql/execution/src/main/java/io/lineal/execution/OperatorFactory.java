@@ -12,8 +12,8 @@ import io.lineal.execution.aggregate.FirstRowMarkOperator;
 import io.lineal.execution.fusion.TaskGroups;
 import io.lineal.execution.join.BroadcastTables;
 import io.lineal.execution.join.JoinOperator;
+import io.lineal.execution.join.ProbeScanPruning;
 import io.lineal.execution.join.RowLookupOperator;
-import io.lineal.execution.join.ScanPruning;
 import io.lineal.execution.lookup.AssignRowIdsOperator;
 import io.lineal.execution.lookup.DefaultRowOperator;
 import io.lineal.execution.lookup.DuplicateCheckOperator;
@@ -68,7 +68,7 @@ final class OperatorFactory {
   private final BypassPolicy bypassPolicy;
   private final TransientColumns transientColumns;
   private final @Nullable TaskGroups groups;
-  private final ScanPruning scanPruning = new ScanPruning();
+  private final ProbeScanPruning scanPruning = new ProbeScanPruning();
   private final List<ReadToEndOperator> completeReads = new ArrayList<>();
   private final Deque<TaskBuffer> enclosingBuffers = new ArrayDeque<>();
 

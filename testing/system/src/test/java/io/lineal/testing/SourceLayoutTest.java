@@ -32,21 +32,31 @@ class SourceLayoutTest {
   @Test
   void packagesAreSmall() throws IOException {
     Map<Path, Long> fileCounts =
-        listSourceFiles("src/main/java").stream().collect(Collectors.groupingBy(Path::getParent, Collectors.counting()));
+        listSourceFiles("src/main/java").stream()
+            .collect(Collectors.groupingBy(Path::getParent, Collectors.counting()));
 
-    assertThat(fileCounts.entrySet()).isNotEmpty().filteredOn(entry -> entry.getValue() > getMaxFileCount(entry.getKey())).isEmpty();
+    assertThat(fileCounts.entrySet())
+        .isNotEmpty()
+        .filteredOn(entry -> entry.getValue() > getMaxFileCount(entry.getKey()))
+        .isEmpty();
   }
 
   private static int getMaxFileCount(Path directory) {
-    return LARGER_PACKAGES.getOrDefault(directory.getParent().getFileName() + "/" + directory.getFileName(), MAX_PACKAGE_FILE_COUNT);
+    return LARGER_PACKAGES.getOrDefault(
+        directory.getParent().getFileName() + "/" + directory.getFileName(),
+        MAX_PACKAGE_FILE_COUNT);
   }
 
   private static List<Path> listSourceFiles(String sourcePath) throws IOException {
     List<Path> result = new ArrayList<>();
     try (Stream<Path> modules = Files.walk(LinealCommand.HOME, 2)) {
-      for (Path root : modules.map(module -> module.resolve(sourcePath)).filter(Files::isDirectory).toList()) {
+      for (Path root :
+          modules.map(module -> module.resolve(sourcePath)).filter(Files::isDirectory).toList()) {
         try (Stream<Path> files = Files.walk(root)) {
-          files.filter(file -> file.toString().endsWith(".java") && !file.endsWith("package-info.java")).forEach(result::add);
+          files
+              .filter(
+                  file -> file.toString().endsWith(".java") && !file.endsWith("package-info.java"))
+              .forEach(result::add);
         }
       }
     }

@@ -65,7 +65,7 @@ public final class IcebergTable implements Catalog.Table {
   private final List<ManifestFile> liveManifests;
   private final List<ManifestFile> deleteManifests;
   private final FilePruner pruner;
-  private final ColumnHistory columnHistory;
+  private final ColumnOrderHistory columnHistory;
 
   /** The planner compares several plans, whose scans would each read the manifests again. */
   private final Map<@Nullable Expression, FileList> filesByPredicate = new HashMap<>();
@@ -108,7 +108,7 @@ public final class IcebergTable implements Catalog.Table {
     this.liveManifests = manifests.listLiveManifests(snapshot, ManifestContent.DATA);
     this.deleteManifests = manifests.listLiveManifests(snapshot, ManifestContent.DELETES);
     this.pruner = new FilePruner(schema, visibleSchema.columns(), metadata);
-    this.columnHistory = new ColumnHistory(store, metadata, excludedIds);
+    this.columnHistory = new ColumnOrderHistory(store, metadata, excludedIds);
     NameMappings.checkReadable(name, metadata, visibleSchema);
     RetypedFields.checkReadable(name, metadata, visibleSchema, liveManifests);
   }

@@ -26,7 +26,7 @@ public final class JoinOperator implements Operator {
       Operator build,
       PlanNode.Join node,
       BroadcastTables broadcastTables,
-      ScanPruning scanPruning) {
+      ProbeScanPruning scanPruning) {
     this.resources = resources;
     this.probe = probe;
     this.build = build;

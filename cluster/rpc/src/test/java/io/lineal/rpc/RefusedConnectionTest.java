@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
-class RefusalTest {
+class RefusedConnectionTest {
   private static final byte[] VERSION_1_NONCE = ByteBuffer.allocate(36).putInt(0x4c4e4c01).array();
   private static final int ATTEMPT_COUNT = 4;
 

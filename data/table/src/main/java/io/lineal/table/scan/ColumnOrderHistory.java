@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param excludedIds the field ids of the columns that the table does not show
  */
-record ColumnHistory(Store store, TableMetadata table, Set<Integer> excludedIds) {
+record ColumnOrderHistory(Store store, TableMetadata table, Set<Integer> excludedIds) {
   List<List<String>> listPastNames() {
     return table.schemas().stream().map(this::listNames).toList();
   }

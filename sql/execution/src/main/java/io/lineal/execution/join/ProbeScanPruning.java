@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Passes the values in one batch's broadcast tables to the scans that they prune. A scan skips only
  * rows that its join would drop, so a task's result does not depend on whether it prunes.
  */
-public final class ScanPruning {
+public final class ProbeScanPruning {
   private record Source(JoinPruning pruning, Supplier<@Nullable JoinTable> table) {}
 
   private final IdentityHashMap<PlanNode.Scan, List<Source>> sourcesByScan =
