@@ -104,7 +104,7 @@ public final class RowSizes {
     };
   }
 
-  /** Returns an upper bound, which for a dictionary may count unreferenced entries. */
+  /** Returns an upper bound, which may count unreferenced entries, and the parts of several rows. */
   public static long getMaxValueBytes(Column column) {
     if (column instanceof LongColumn || column instanceof Int128Column) {
       return sumBytes(column, 0, 1);
@@ -119,6 +119,16 @@ public final class RowSizes {
         && (ColumnViews.isFixedWidth(entries)
             || (entries instanceof BytesColumn && entries.rowCount() <= 4L * rowCount))) {
       return getMaxValueBytes(entries);
+    }
+    if (column instanceof StructColumn struct) {
+      return struct.fields().stream().mapToLong(RowSizes::getMaxValueBytes).sum();
+    }
+    if (column instanceof ArrayColumn(int rowCount, Column elements, int[] offsets, _)) {
+      int maxLength = 0;
+      for (int row = 0; row < rowCount; row++) {
+        maxLength = Math.max(maxLength, offsets[row + 1] - offsets[row]);
+      }
+      return maxLength == 0 ? 0 : maxLength * getMaxValueBytes(elements);
     }
     long maxBytes = 0;
     for (int row = 0; row < column.rowCount(); row++) {
