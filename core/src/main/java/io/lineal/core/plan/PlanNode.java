@@ -141,7 +141,11 @@ public sealed interface PlanNode {
   /** Appends consecutive row ids, so the input needs the same order in every run. */
   record AssignRowIds(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
-  /** Sorts all rows of the same task of an {@link AssignRowIds} by their ids, the last column. */
+  /**
+   * Sorts its input by row id, the last column. The input has all rows of the same task of an
+   * {@link AssignRowIds}, or is a broadcast {@link Join} of sorted rows, and so is usually sorted
+   * already.
+   */
   record RestoreOrder(PlanNode input, List<DataType> outputTypes) implements PlanNode {}
 
   /**

@@ -2,6 +2,7 @@ package io.lineal.execution;
 
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
+import io.lineal.core.plan.SortKey;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.RowCounts;
 import io.lineal.core.task.TaskInput;
@@ -187,6 +188,7 @@ final class OperatorFactory {
               node,
               transientColumns.getColumns(node).size() == node.outputTypes().size());
       case PlanNode.AssignRowIds node -> new AssignRowIdsOperator(createInput(node));
+      case PlanNode.RestoreOrder(PlanNode.Join join, var _) -> createOrderedJoin(join);
       case PlanNode.RestoreOrder node ->
           new RestoreOrderOperator(resources, createInput(node), node);
       case PlanNode.ReadToEnd node -> {
@@ -265,7 +267,18 @@ final class OperatorFactory {
             .countTasks(input, stageId, kind, groups == null ? 1 : groups.size());
   }
 
-  private Operator createJoin(PlanNode.Join node) {
+  /** A join with a hash table of its broadcast keeps the order of its probe rows. */
+  private Operator createOrderedJoin(PlanNode.Join node) {
+    JoinOperator join = createJoin(node);
+    SortKey rowId = new SortKey(node.outputTypes().size() - 1, false, true);
+    ExternalSorter sorter = new ExternalSorter(resources, node.outputTypes(), List.of(rowId));
+    return taskIndex -> {
+      PageSource pages = join.openTask(taskIndex);
+      return join.hasUsedSharedTable() ? pages : sorter.sortPages(pages);
+    };
+  }
+
+  private JoinOperator createJoin(PlanNode.Join node) {
     JoinOperator join =
         new JoinOperator(
             resources,

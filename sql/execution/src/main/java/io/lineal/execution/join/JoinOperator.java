@@ -19,6 +19,7 @@ public final class JoinOperator implements Operator {
   private final BroadcastTables broadcastTables;
   private final SpillingJoin join;
   private @Nullable Operator oversizedJoin;
+  private boolean hasUsedSharedTable;
 
   public JoinOperator(
       BatchResources resources,
@@ -42,6 +43,7 @@ public final class JoinOperator implements Operator {
       return joinInputs(taskIndex);
     }
     JoinTable table = broadcastTables.getTable(node, () -> build.openTask(taskIndex));
+    hasUsedSharedTable = table != null;
     if (table != null) {
       return join.joinTable(table, () -> probe.openTask(taskIndex));
     }
@@ -49,6 +51,13 @@ public final class JoinOperator implements Operator {
       oversizedJoin = createOversizedJoin();
     }
     return oversizedJoin.openTask(taskIndex);
+  }
+
+  /**
+   * Returns whether the last task has probed the worker's table, in the order of its probe rows.
+   */
+  public boolean hasUsedSharedTable() {
+    return hasUsedSharedTable;
   }
 
   /** Returns whether each task reads the whole broadcast, whose table exceeds the budget. */

@@ -104,7 +104,9 @@ public final class RowSizes {
     };
   }
 
-  /** Returns an upper bound, which may count unreferenced entries, and the parts of several rows. */
+  /**
+   * Returns an upper bound, which may count unreferenced entries, and the parts of several rows.
+   */
   public static long getMaxValueBytes(Column column) {
     if (column instanceof LongColumn || column instanceof Int128Column) {
       return sumBytes(column, 0, 1);

@@ -165,15 +165,17 @@ public final class PlacementSearch {
   }
 
   private boolean acceptsSelections(RowSource source, Estimator estimator) {
-    return Plans.listNodes(source.getPlan()).stream()
-        .filter(node -> source.findSelection(node) != null)
-        .allMatch(
-            node ->
-                isForced()
-                    ? mode != LateMaterialization.OUTPUT
-                    : estimator.estimateSize(node).rowCount()
-                        >= MIN_SELECTED_SHARE
-                            * estimator.estimateSize(node.getInputs().getFirst()).rowCount());
+    return source.listJoinedPlans().stream()
+            .allMatch(plan -> estimator.estimateSize(plan).getByteCount() <= broadcastThreshold)
+        && RowSource.listOperators(source.getPlan()).stream()
+            .filter(node -> source.findSelection(node) != null)
+            .allMatch(
+                node ->
+                    isForced()
+                        ? mode != LateMaterialization.OUTPUT
+                        : estimator.estimateSize(node).rowCount()
+                            >= MIN_SELECTED_SHARE
+                                * estimator.estimateSize(node.getInputs().getFirst()).rowCount());
   }
 
   /** Finds {@code source} in a copy of {@code outputs}, and moves operators into it. */

@@ -12,8 +12,8 @@ import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Scan;
-import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.SourceSelection;
 import io.lineal.planner.stage.SourceReader.DroppedRows;
@@ -89,7 +89,9 @@ final class DistinctPlanner {
   /** Returns none if the other keys are unlikely to tell the rows apart. */
   private List<ColumnReference> findOmittedKeys(List<ColumnReference> columns) {
     RowSource source = reader.getSource();
-    List<LogicalNode> filters = Lists.filter(Plans.listNodes(plan), Filter.class::isInstance);
+    List<LogicalNode> filters =
+        Lists.filter(
+            RowSource.listOperators(plan), node -> node instanceof Filter || node instanceof Join);
     Set<ColumnReference> usedColumns =
         source.findSourceColumns(
             Lists.concat(

@@ -23,6 +23,7 @@ import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,10 +84,7 @@ final class JoinPlanner {
 
   Fragment planJoin(List<ColumnReference> preferredKeys) {
     boolean leftIsBuilt = isLeftBuilt();
-    List<EquiCondition> keys =
-        Lists.concat(
-            equalities,
-            Stream.ofNullable(join.membership()).map(JoinPlanner::convertMembership).toList());
+    List<EquiCondition> keys = listKeys();
     Side left = createSide(true, Lists.map(keys, EquiCondition::left));
     Side right = createSide(false, Lists.map(keys, EquiCondition::right));
     Side build = leftIsBuilt ? left : right;
@@ -127,6 +125,26 @@ final class JoinPlanner {
     List<PlanNode.JoinKey> joinKeys = bindKeys(keys, probe, probeInput, build, buildInput);
     return createJoin(probeInput, buildInput, joinKeys, leftIsBuilt)
         .withDistribution(deriveDistribution(probe, probeInput, build, buildInput, leftIsBuilt));
+  }
+
+  private List<EquiCondition> listKeys() {
+    return Lists.concat(
+        equalities,
+        Stream.ofNullable(join.membership()).map(JoinPlanner::convertMembership).toList());
+  }
+
+  /** Broadcasts the right input once, and returns what joins it with any read of the left one. */
+  UnaryOperator<Fragment> broadcastRight() {
+    List<EquiCondition> keys = listKeys();
+    Side left = createSide(true, Lists.map(keys, EquiCondition::left));
+    Side right = createSide(false, Lists.map(keys, EquiCondition::right));
+    Fragment build = broadcastSide(right);
+    return rows -> {
+      Fragment probe = rows.addColumns(left.computedKeys());
+      return new JoinPlanner(
+              context, join.with(rows.toPlaceholder(), join.right(), join.conditions()))
+          .createJoin(probe, build, bindKeys(keys, left, probe, right, build), false);
+    };
   }
 
   /** A revision would repeat the broadcast of a hinted input, and of one without a key. */

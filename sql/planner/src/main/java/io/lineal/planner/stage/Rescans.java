@@ -50,6 +50,7 @@ final class Rescans {
           PlanNode.Project _,
           PlanNode.DuplicateCheck _,
           PlanNode.ReadToEnd _,
+          PlanNode.RestoreOrder _,
           PlanNode.RowIdFilter _ ->
           streamsFiles(plan.getInputs().getFirst());
       case PlanNode.RowLookup _, PlanNode.ExceptionMerge _ ->
@@ -104,6 +105,12 @@ final class Rescans {
       case PlanNode.Scan node -> pruneScan(node, required);
       case PlanNode.DuplicateCheck node -> pruneNode(node.input(), required);
       case PlanNode.ReadToEnd node -> pruneNode(node.input(), required);
+      case PlanNode.RestoreOrder(PlanNode.Join join, var _) when isStreaming(join) -> {
+        Pruned input =
+            pruneJoin(join, Lists.removeDuplicates(Lists.append(required, getWidth(join) - 1)));
+        yield new Pruned(
+            new PlanNode.RestoreOrder(input.node, input.node.outputTypes()), input.columns);
+      }
       case PlanNode.RowIdFilter node -> {
         Pruned input = pruneNode(node.input(), Lists.append(required, getWidth(node) - 1));
         yield new Pruned(

@@ -13,10 +13,10 @@ import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Filter;
+import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.LogicalNode.Union;
-import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.RowDigests;
 import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.SourceSelection;
@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +95,8 @@ final class SourceReader {
   private final SourceScans scans;
   private final TaskCount taskCount;
   private final IdentityHashMap<SourceSelection, DroppedRows> selections = new IdentityHashMap<>();
+
+  private final IdentityHashMap<Join, UnaryOperator<Fragment>> joins = new IdentityHashMap<>();
 
   SourceReader(
       StageContext context,
@@ -286,7 +289,7 @@ final class SourceReader {
 
   /** A sample has rows that a selection drops, and these must not raise an error. */
   private boolean hasFallibleUseOfSelection(LogicalNode plan, Set<ColumnReference> keys) {
-    List<LogicalNode> nodes = Plans.listNodes(plan);
+    List<LogicalNode> nodes = RowSource.listOperators(plan);
     List<Expression> conjuncts =
         Lists.flatMap(Lists.filter(nodes, Filter.class::isInstance), LogicalNode::getExpressions);
     return nodes.stream()
@@ -323,6 +326,7 @@ final class SourceReader {
       case Project project ->
           readProjection(
               project.assignments(), columns, pass, used -> readNode(project.input(), used, pass));
+      case Join join -> readJoin(join, columns, pass);
       case Union union -> readUnion(union, columns, pass);
       default -> throw new IllegalStateException("A row source has the operator " + plan);
     };
@@ -358,6 +362,23 @@ final class SourceReader {
                 Lists.map(outputs, column -> Fragment.bindExpression(column, rows.columns())),
                 Fragment.getTypes(outputs)),
             outputs);
+  }
+
+  private Fragment readJoin(Join join, List<ColumnReference> columns, Pass pass) {
+    if (join.mark() == null ? pass.purpose().isLookup() : !columns.contains(join.mark())) {
+      return readNode(join.left(), columns, pass);
+    }
+    UnaryOperator<Fragment> addJoin =
+        joins.computeIfAbsent(join, _ -> new JoinPlanner(context, join).broadcastRight());
+    Set<ColumnReference> used =
+        Expressions.getColumns(Lists.concat(columns, join.getExpressions()));
+    used.removeAll(Lists.concat(join.right().getColumns(), join.getDefinedColumns()));
+    Fragment joined =
+        addJoin
+            .apply(readNode(join.left(), used, pass))
+            .selectColumns(Lists.append(columns, rowId));
+    return joined.withRoot(
+        new PlanNode.RestoreOrder(joined.root(), joined.root().outputTypes()), joined.columns());
   }
 
   /** Each task reads its part of each input. */

@@ -65,7 +65,7 @@ final class SourceScans {
       scans.add(new PinnedScan(ScanPlanner.pinScan(context, scan, filters), new LinkedHashSet<>()));
     }
     List<Expression> inputFilters = plan instanceof Filter filter ? filter.conjuncts() : List.of();
-    plan.getInputs().forEach(input -> pinScans(input, inputFilters));
+    RowSource.listRowInputs(plan).forEach(input -> pinScans(input, inputFilters));
   }
 
   TaskCount getTaskCount() {

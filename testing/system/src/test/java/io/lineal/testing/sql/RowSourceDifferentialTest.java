@@ -67,13 +67,14 @@ class RowSourceDifferentialTest {
               "RowIdFilter",
               "ExceptionMerge",
               "RowLookup",
-              "RestoreOrder",
+              "AssignRowIds",
+              "by row id\nJoin",
               "INVALID")
-          .filter(plan::contains)
+          .filter(plan.replaceAll("\n +", "\n")::contains)
           .forEach(features::add);
     }
     assertThat(features.entrySet())
-        .hasSize(6)
+        .hasSize(7)
         .allMatch(feature -> feature.getCount() > QUERY_COUNT / 100);
   }
 
@@ -122,7 +123,7 @@ class RowSourceDifferentialTest {
     List<String> expected = describeResult(() -> PlanRunner.runPlan(eagerPlan, spillDirectory));
 
     List<PlanRunner.Outcome> outcomes = new ArrayList<>();
-    for (long memoryBytes : List.of(1L << 30, 20_000L)) {
+    for (long memoryBytes : List.of(1L << 30, seed % 2 == 0 ? 20_000L : 2_000L)) {
       List<String> actual =
           describeResult(
               () -> {

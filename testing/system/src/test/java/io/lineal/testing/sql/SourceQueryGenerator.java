@@ -95,12 +95,21 @@ final class SourceQueryGenerator {
       return "SELECT * FROM " + tables.get(random.nextInt(tables.size()));
     }
     String input = generateSource(depth - 1);
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(11)) {
       case 0, 1 -> "(%s) UNION ALL (%s)".formatted(input, generateSource(random.nextInt(depth)));
-      case 2 ->
+      case 2, 6 ->
           "SELECT * FROM (%s) WHERE %s"
               .formatted(
-                  input, chooseText("id % 3 > 0", "ts = 1", "url LIKE 'u%'", "amount <> 'bad'"));
+                  input,
+                  chooseText(
+                      "id % 3 > 0",
+                      "ts = 1",
+                      "url LIKE 'u%'",
+                      "amount <> 'bad'",
+                      "visitor IN (SELECT visitor FROM orders)",
+                      "id NOT IN (SELECT order_id * 3 FROM orders)",
+                      "NOT EXISTS (SELECT 1 FROM orders WHERE order_id = id AND order_ts < ts)",
+                      "ts = 1 OR id IN (SELECT order_id FROM orders)"));
       case 3, 4 ->
           "SELECT id, visitor, ts, %s AS url, %s AS cost, context, %s AS amount FROM (%s)"
               .formatted(
