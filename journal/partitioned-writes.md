@@ -42,7 +42,7 @@ Up to half of that is kernel time.
 | Only `bucket(4)`, with neither, and with wider clustering | 1.26 | 185 |
 
 **Avoiding the shuffle of wide rows gained nothing**, against our expectation. The probable cause is that a file of 12,000 rows consists of first pages, each of which builds a futile dictionary and is compressed several times as a sample.
-With files of 5 MB it does gain. So the planner omits the shuffle only for at most 16 partitions that each get half a target file of uncompressed rows per batch. That needs 12 GiB per slot, which was not measured.
+With files of 5 MB it does gain, and [routed writes](routed-writes.md) later avoided it for ordered input. Otherwise the planner omits the shuffle only for at most 16 partitions that each get half a target file of uncompressed rows per batch. That needs 12 GiB per slot, which was not measured.
 
 Omitting the sort and sharing the decisions each lowered the write stage relative to the lookup stage, from 1.58 to 1.38 and then to about 1.27. Neither is visible above the noise in the whole job.
 

@@ -73,3 +73,29 @@ by equal copies. Every job's checksum must then hold in every later version.
 | Seed 182, MinIO and REST, 3 clients, 3 workers | 60 | 30 | 9 | 18 | 72 | 0 |
 
 The other jobs were cancelled, lost a race with `COMMIT_CONFLICT` (21 and 14), or met the fault of bad credentials (12).
+
+## Whole files, narrow joins and large bitmaps
+
+`DELETE FROM t` read every row. `MERGE` with the main job as its source shuffled each URL four times. And a rewrite of 1.4 billion rows streamed a broadcast of 22 million words through each of 19,249 tasks.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How metadata proves that all rows match | Iceberg's strict evaluator; a second evaluator of our own; or pruning by the complement | The complement, which includes NULL. A file that pruning excludes for it has only matching rows, so transforms, time zones and truncated bounds need no second implementation. Identity partition values are also folded into the predicate |
+| How the commit learns such files | A list in the plan; or a scan that emits one row per file | The scan. Its files are in a split manifest, so the plan does not grow, and its rows are ordinary marker rows. The statement's own scan keeps its predicate, so the conflict checks are unchanged |
+| Where the `CASE` over the clauses is removed | In the analyzer; or in the optimizer | I began in the analyzer. But the rules for ties and seeded draws treat a copied column differently from a computed one, so it is an optimizer rule after them |
+| Clauses that copy different columns | One `CASE` above two lookups; or a union of the clauses | The union. The second lookup's shuffle would carry the first one's wide columns |
+| An upsert that writes its source directly, and joins only for the bitmap | | Not built. A source row that matches two target rows is written twice, and by the stages' times, finding those costs what the general plan's two narrow shuffles do |
+| How a large bitmap reaches the rewrite | Row ids and a selection; or addresses, sent to each task of their file | Addresses. A scan with row ids cannot skip the unaffected files. A word is repeated once per task of its file: 8 bytes per row for files of 512 MB and tasks of 16 MB |
+
+2 million realistic clicks, one warm worker of 4 cores, three alternating runs on a loaded machine:
+
+| Statement | 0.4.1: CPU s; shuffle MB | Now |
+| --- | --- | --- |
+| `DELETE` of all 1.8 million rows | 0.83, 0.83, 0.92 | 0.06, 0.04, 0.04 |
+| `benchmarks/variants/merge.sql`, with deferred columns | 10.5, 9.9, 10.5; 1,991 | 7.0, 6.8, 6.7; 192 |
+
+The optimizer used to give each reader of the changed rows its own copy of the join, because a sum in the source can fail. One join for a statement that adds all its changed rows took the shuffle from 224 to 192 MB.
+The rest is mostly Parquet: 40% of the Java samples are in the reader, because the 0.5% of the target's rows that remain touch every page. The division of the bitmap was tested for its rows, and not timed at scale.
+
+`MetadataDeleteTest` compares generated predicates with the scanning `DELETE`, on evolved partitions, branches and scripts, and destroys the files that must not be read. `RowChangePlanTest` compares generated scripts
+across plans. Six new sequences of `bin/table-differential` (seeds from 541000) had 13 `DELETE`, 12 `UPDATE` and 33 `MERGE` statements, and no difference.

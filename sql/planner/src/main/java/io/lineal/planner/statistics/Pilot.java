@@ -115,7 +115,8 @@ public final class Pilot {
 
   /** Returns the share of the rows with the most frequent BIGINT of their own range, or NaN. */
   double measureRangeShare(SampledValue hash) {
-    Answer answer = findAnswer(hash.rows(), hash.rows().filters(), hash.value());
+    // At any size, the sample costs less than the scan of the same columns that it may save.
+    Answer answer = findAnswer(findScan(hash.rows()), hash.rows().filters(), hash.value());
     return answer == null || answer.rowCount() < MIN_EVIDENCE_ROW_COUNT
         ? Double.NaN
         : answer.rangeShare();
@@ -123,6 +124,14 @@ public final class Pilot {
 
   private @Nullable Answer findAnswer(Rows rows, List<Expression> filters, Expression value) {
     TableScan scan = findScan(rows);
+    boolean isLarge =
+        mode == MeasurementMode.ALWAYS
+            || (scan != null && scan.splits().byteCount() >= MIN_BYTES_PER_SLOT * slotCount);
+    return isLarge ? findAnswer(scan, filters, value) : null;
+  }
+
+  private @Nullable Answer findAnswer(
+      @Nullable TableScan scan, List<Expression> filters, Expression value) {
     if (scan == null) {
       return null;
     }
@@ -138,9 +147,7 @@ public final class Pilot {
         .orElse(null);
   }
 
-  /**
-   * Returns null if the files are too few for a sample, or are text, which it would parse whole.
-   */
+  /** Returns null if the files are text, which it would parse whole. */
   private @Nullable TableScan findScan(Rows rows) {
     return scansByRows.computeIfAbsent(rows, this::pinFiles).orElse(null);
   }
@@ -152,10 +159,7 @@ public final class Pilot {
               .planScan(
                   List.of(),
                   ScanPruning.createPredicate(rows.pruningFilters(), factory.getTimeZone()));
-      boolean isLarge =
-          mode == MeasurementMode.ALWAYS
-              || scan.splits().byteCount() >= MIN_BYTES_PER_SLOT * slotCount;
-      return scan.format() == FileFormat.PARQUET && isLarge ? Optional.of(scan) : Optional.empty();
+      return scan.format() == FileFormat.PARQUET ? Optional.of(scan) : Optional.empty();
     } catch (LinealException _) {
       // The final plan may prune the file that is refused.
       Cancellation.checkCancelled();
