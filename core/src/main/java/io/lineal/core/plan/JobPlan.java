@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param views for the check for write skew
  * @param literalNameOffsets of the quoted names in {@code sql} that are made from literals
  * @param sizeChecks empty if no measurement can revise the plan
+ * @param deferralNotes what {@code explain} says about the deferred columns of the first plan
  */
 public record JobPlan(
     String sql,
@@ -36,12 +37,14 @@ public record JobPlan(
     @JsonAlias("fallback") @Nullable InactiveStages inactive,
     ViewAccess views,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> literalNameOffsets,
-    List<SizeCheck> sizeChecks) {
+    List<SizeCheck> sizeChecks,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> deferralNotes) {
   /** Stages that a revision has replaced, or the second plan that release 0.4.1 has logged. */
   @JsonIgnoreProperties("broadcasts") // Stored by release 0.4.1.
   public record InactiveStages(List<StagePlan> stages) {}
 
   public JobPlan {
+    deferralNotes = Objects.requireNonNullElse(deferralNotes, List.of());
     sizeChecks = Objects.requireNonNullElse(sizeChecks, List.of());
     literalNameOffsets = Objects.requireNonNullElse(literalNameOffsets, List.of());
     volumes = Objects.requireNonNullElse(volumes, List.of());
@@ -66,6 +69,7 @@ public record JobPlan(
         null,
         ViewAccess.NONE,
         List.of(),
+        List.of(),
         List.of());
   }
 
@@ -81,7 +85,8 @@ public record JobPlan(
         inactive,
         views,
         literalNameOffsets,
-        sizeChecks);
+        sizeChecks,
+        deferralNotes);
   }
 
   public JobPlan withJarUris(List<String> newJarUris) {
@@ -96,7 +101,8 @@ public record JobPlan(
         inactive,
         views,
         literalNameOffsets,
-        sizeChecks);
+        sizeChecks,
+        deferralNotes);
   }
 
   /** Returns a plan that uses {@code newStages}. The stages with other ids become inactive. */
@@ -124,7 +130,8 @@ public record JobPlan(
         newInactive,
         views,
         literalNameOffsets,
-        newChecks);
+        newChecks,
+        deferralNotes);
   }
 
   /** Returns the active and the inactive stages, in the order of ids. */

@@ -21,6 +21,8 @@ import java.util.Map;
 
 /** Places the lookups of optimized outputs by the cost of their stages, and plans those stages. */
 final class PlanSelector {
+  record SelectedPlan(PlannedStages planned, List<String> deferralNotes) {}
+
   private final List<QueryOutput> outputs;
   private final SourceText source;
   private final ColumnRegistry registry;
@@ -48,24 +50,24 @@ final class PlanSelector {
     originals = Lists.zipToMap(sharedPlans, Lists.map(sharedPlans, SharedPlan::getPlan));
   }
 
-  PlannedStages selectPlan(int firstBoundedGroup) {
+  SelectedPlan selectPlan(int firstBoundedGroup) {
     originals.forEach(SharedPlan::setPlan);
-    List<QueryOutput> deferred =
+    PlacementSearch.DeferredOutputs deferred =
         new PlacementSearch(
                 registry,
                 factory,
                 settings,
-                StagePlanner.estimateStageCost(context),
+                StagePlanner.estimateStageCost(context), firstBoundedGroup > 0,
                 candidate -> planStages(candidate, firstBoundedGroup).cost())
             .rewriteOutputs(outputs);
     try {
-      return planStages(deferred, firstBoundedGroup);
+      return new SelectedPlan(planStages(deferred.outputs(), firstBoundedGroup), deferred.notes());
     } catch (LinealException e) {
       if (settings.getValue(PlannerSettings.LATE_MATERIALIZATION) != LateMaterialization.AUTO) {
         throw e;
       }
       PlacementSearch.logSkippedPlan(e);
-      return planStages(outputs, firstBoundedGroup);
+      return new SelectedPlan(planStages(outputs, firstBoundedGroup), List.of());
     }
   }
 

@@ -111,7 +111,7 @@ public final class Planner {
     ExpressionFactory factory = createFactory(functions, settings, context);
     ScriptAnalyzer analyzer =
         new ScriptAnalyzer(source, session.withSettings(settings), catalog, registry, factory);
-    Supplier<StagePlanner.PlannedStages> planning =
+    Supplier<PlanSelector.SelectedPlan> planning =
         () -> {
           statements.forEach(analyzer::analyzeStatement);
           List<QueryOutput> outputs = analyzer.createOutputs();
@@ -133,13 +133,13 @@ public final class Planner {
             settings.getValue(SqlSettings.TIME_ZONE),
             revision == null ? List.of() : revision.measuredSizes(),
             new Pilot(catalog, factory, settings, context.slotCount()));
-    StagePlanner.PlannedStages selection =
+    PlanSelector.SelectedPlan selection =
         limitDepth(() -> context.digestKey().runPlanning(() -> measurements.runPlanning(planning)));
     Metastore metastore = catalog.findMetastore();
     JobPlan plan =
         new JobPlan(
             source.getScript(),
-            selection.stages(),
+            selection.planned().stages(),
             settings,
             context.submitTimeMicros(),
             context.jarUris(),
@@ -150,7 +150,7 @@ public final class Planner {
             null,
             metastore == null ? ViewAccess.NONE : metastore.getViews().describeAccess(),
             analyzer.findLiteralNameOffsets(source.getScript()),
-            selection.sizeChecks());
+            selection.planned().sizeChecks(), selection.deferralNotes());
     return new PlannedStatements(plan, analyzer.getSession());
   }
 

@@ -21,21 +21,21 @@ record RevisablePlanner(
     ExpressionFactory factory,
     Settings settings,
     PlanningContext context) {
-  PlannedStages planStages(List<QueryOutput> outputs) {
+  PlanSelector.SelectedPlan planStages(List<QueryOutput> outputs) {
     RevisionRequest revision = context.revision();
     if (revision != null && revision.isLast()) {
-      // A lookup's exception rows broadcast small join inputs whatever their bound.
       return new PlanSelector(
               new Optimizer(registry, factory, settings).partitionMembershipTests(outputs),
               source,
               registry,
               factory,
-              settings.withValue(PlannerSettings.LATE_MATERIALIZATION, "never"),
+              settings,
               context)
           .selectPlan(0);
     }
     PlanSelector selector = new PlanSelector(outputs, source, registry, factory, settings, context);
-    PlannedStages planned = selector.selectPlan(Integer.MAX_VALUE);
+    PlanSelector.SelectedPlan selected = selector.selectPlan(Integer.MAX_VALUE);
+    PlannedStages planned = selected.planned();
     // A shared stage cannot run again after its first commit, which may have other random values.
     int firstGroup = findFirstSharingGroup(planned.stages());
     return planned.sizeChecks().stream()
@@ -43,7 +43,7 @@ record RevisablePlanner(
                 check ->
                     check.role() == SizeCheck.Role.BROADCAST && check.commitGroup() > firstGroup)
         ? selector.selectPlan(firstGroup + 1)
-        : planned;
+        : selected;
   }
 
   /** Returns the first commit group with a stage that a later group reads. */

@@ -1,5 +1,6 @@
 package io.lineal.planner.deferral;
 
+import io.lineal.planner.statistics.ColumnEstimate;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
@@ -33,8 +34,7 @@ record DeferralContext(
     ExpressionFactory factory,
     Estimator estimator,
     long broadcastThreshold) {
-  /** A shuffled column of this many bytes costs about as much as reading its table again. */
-  static final double WIDE_COLUMN_BYTE_COUNT = 64;
+  private static final double MAX_KEY_ROW_COUNT = 10_000_000;
 
   /** Returns whether {@code node} is the plan that the source replaces. */
   @SuppressWarnings("ReferenceEquality") // A comparison of records would traverse both plans.
@@ -59,8 +59,22 @@ record DeferralContext(
     return sourceColumns.isEmpty() ? 0 : estimateSize(source.getPlan()).getRowWidth(sourceColumns);
   }
 
+  boolean hasWideColumn() {
+    return source.getColumns().stream().anyMatch(this::isWide);
+  }
+
+  /**
+   * Returns whether one value of {@code keys} has more rows than a task should get. An operator
+   * with a partial step then needs that step, which would follow a shuffle of the row ids.
+   */
+  boolean hasFrequentKey(LogicalNode input, List<ColumnReference> keys) {
+    Estimate size = estimateSize(input);
+    return size.rowCount() > MAX_KEY_ROW_COUNT
+        && size.rowCount() * size.measureMaxKeyShare(keys) > MAX_KEY_ROW_COUNT;
+  }
+
   boolean isWide(ColumnReference sourceColumn) {
-    return estimateWidth(List.of(sourceColumn)) >= WIDE_COLUMN_BYTE_COUNT;
+    return estimateWidth(List.of(sourceColumn)) >= ColumnEstimate.WIDE_BYTE_COUNT;
   }
 
   /** Returns whether the rows of one input stay in their tasks, since the other is broadcast. */

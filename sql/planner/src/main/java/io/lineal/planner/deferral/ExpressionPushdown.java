@@ -1,5 +1,6 @@
 package io.lineal.planner.deferral;
 
+import io.lineal.planner.statistics.ColumnEstimate;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -137,7 +138,7 @@ final class ExpressionPushdown {
         if (column.type().getLayout() != Layout.LONG
             && input.getColumns().contains(column)
             && context.estimateSize(input).getColumn(column).byteWidth()
-                >= DeferralContext.WIDE_COLUMN_BYTE_COUNT) {
+                >= ColumnEstimate.WIDE_BYTE_COUNT) {
           return true;
         }
       }

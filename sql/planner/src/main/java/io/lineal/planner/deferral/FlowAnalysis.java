@@ -235,7 +235,7 @@ final class FlowAnalysis {
     JoinedInput input = new JoinedInput(join, inputIndex, createMatch(join, keys, carried));
     boolean canMatch =
         !input.match().keys().isEmpty() && keys.stream().anyMatch(key -> isNullKey(key, carried));
-    if (isIndependent && canRepeat(input) && (!canMatch || prefersRepetition.test(input))) {
+    if (isIndependent && context.broadcastsOtherInput(join, inputIndex) && (!canMatch || prefersRepetition.test(input))) {
       return repeatJoin(input, carried);
     }
     if (!canMatch || !(isIndependent || tryNarrowClosure(keys, carried, other))) {
@@ -273,11 +273,6 @@ final class FlowAnalysis {
     return !key.nullSafe()
         && values.isTotal(value)
         && Expressions.isNull(values.evaluateOnDefaultRow(value));
-  }
-
-  private boolean canRepeat(JoinedInput input) {
-    return context.broadcastsOtherInput(input.join(), input.inputIndex())
-        && input.join().getExpressions().stream().noneMatch(Fallibility::canFail);
   }
 
   private @Nullable Carried repeatJoin(JoinedInput input, Carried carried) {

@@ -33,7 +33,7 @@ final class LookupPositions {
   /** Returns a position for each place where an id ends, and its columns are still deferred. */
   List<LogicalNode> findMissingLookups() {
     List<LogicalNode> ends = new ArrayList<>(context.listRoots());
-    for (LogicalNode node : listConsumers()) {
+    for (LogicalNode node : propagation.listConsumers()) {
       Trace trace = propagation.getEdge(node).below().trace();
       List<LogicalNode> inputs = ColumnNeeds.listProducers(node);
       for (int i = 0; i < inputs.size(); i++) {
@@ -81,7 +81,7 @@ final class LookupPositions {
   /** Returns the lookups that would keep a wide column out of the shuffles before its first use. */
   List<Choice> listWideColumnLookups() {
     List<Choice> choices = new ArrayList<>();
-    for (LogicalNode node : listConsumers()) {
+    for (LogicalNode node : propagation.listConsumers()) {
       for (LogicalNode input : ColumnNeeds.listProducers(node)) {
         Trace trace = findTrace(input);
         if (trace != null && isWorthDeferring(input) && trace.losesWideColumn(node, context)) {
@@ -95,7 +95,7 @@ final class LookupPositions {
   /** Returns a lookup after each aggregation, which can then group by a digest of all its keys. */
   List<Choice> listKeyLookups() {
     return Lists.map(
-        Lists.filter(listConsumers(), node -> node instanceof Aggregate && isWorthDeferring(node)),
+        Lists.filter(propagation.listConsumers(), node -> node instanceof Aggregate && isWorthDeferring(node)),
         node -> new Choice(Kind.LOOKUP, node));
   }
 
@@ -112,7 +112,7 @@ final class LookupPositions {
         choices.add(new Choice(Kind.MATCH, step.node()));
       }
     }
-    for (LogicalNode node : listConsumers()) {
+    for (LogicalNode node : propagation.listConsumers()) {
       Propagation.Edge edge = propagation.getEdge(node);
       if (edge.hasLookup() && !edge.restoresRows()) {
         Trace trace = Objects.requireNonNull(edge.below().trace());
@@ -127,11 +127,6 @@ final class LookupPositions {
       }
     }
     return choices;
-  }
-
-  private List<LogicalNode> listConsumers() {
-    return Lists.filter(
-        propagation.listNodes(), node -> !context.isSource(node) && !propagation.isDenseRead(node));
   }
 
   private boolean isWorthDeferring(LogicalNode node) {

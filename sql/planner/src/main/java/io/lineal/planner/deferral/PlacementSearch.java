@@ -1,5 +1,8 @@
 package io.lineal.planner.deferral;
 
+import io.lineal.planner.logical.SourceSelection;
+import io.lineal.planner.statistics.Estimate;
+import java.util.function.Function;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.PlannerSettings;
@@ -43,9 +46,6 @@ public final class PlacementSearch {
   /** A further source is worth its planning time if it can save this share of the cost. */
   private static final double MIN_SAVED_SHARE = 0.05;
 
-  /** If a filter keeps more rows than estimated, only shuffling a wide column gets much dearer. */
-  private static final double WIDE_SHUFFLE_MARGIN = 1.2;
-
   /** A selection lists the dropped rows, and has no partial step. */
   private static final double MIN_SELECTED_SHARE = 0.2;
 
@@ -61,7 +61,13 @@ public final class PlacementSearch {
   /** From this many bytes per row, the estimated cost needs no margin. */
   private static final double WIDE_ROW_BYTE_COUNT = 160;
 
-  private record Candidate(List<QueryOutput> outputs, double cost) {}
+  /** {@code propagation} is null for the outputs that the search started from. */
+  private record Candidate(List<QueryOutput> outputs, double cost, @Nullable Propagation propagation) {}
+
+  /** Outputs with shared plans of their own, and the lines that describe them in {@code explain}. */
+  public record DeferredOutputs(List<QueryOutput> outputs, List<String> notes) {}
+
+  private static final Candidate INFEASIBLE = new Candidate(List.of(), Double.POSITIVE_INFINITY, null);
 
   private final ColumnRegistry registry;
   private final ExpressionFactory factory;
@@ -69,10 +75,13 @@ public final class PlacementSearch {
   private final long broadcastThreshold;
   private final double stageCost;
   private final ToDoubleFunction<List<QueryOutput>> costModel;
+  private final boolean trustsEstimates;
+  private final List<String> notes = new ArrayList<>();
   private int estimateCount;
 
   /**
    * @param stageCost the fixed cost of a stage, in the bytes that {@code costModel} counts
+   * @param trustsEstimates whether a source may be sparse, which broadcasts inputs by their estimate
    * @param costModel may change the shared plans of its argument
    */
   public PlacementSearch(
@@ -80,17 +89,19 @@ public final class PlacementSearch {
       ExpressionFactory factory,
       Settings settings,
       double stageCost,
+      boolean trustsEstimates,
       ToDoubleFunction<List<QueryOutput>> costModel) {
     this.registry = registry;
     this.factory = factory;
     mode = settings.getValue(PlannerSettings.LATE_MATERIALIZATION);
     broadcastThreshold = settings.getValue(PlannerSettings.BROADCAST_THRESHOLD);
     this.stageCost = stageCost;
+    this.trustsEstimates = trustsEstimates;
     this.costModel = costModel;
   }
 
-  /** Returns outputs with shared plans of their own. The columns of {@code outputs} are pruned. */
-  public List<QueryOutput> rewriteOutputs(List<QueryOutput> outputs) {
+  /** The columns of {@code outputs} must be pruned. */
+  public DeferredOutputs rewriteOutputs(List<QueryOutput> outputs) {
     List<QueryOutput> result = new ArrayList<>(OutputPlans.copySharedPlans(outputs));
     if (mode != LateMaterialization.NEVER) {
       for (List<Integer> indexes : OutputPlans.findComponents(result)) {
@@ -100,7 +111,7 @@ public final class PlacementSearch {
         }
       }
     }
-    return result;
+    return new DeferredOutputs(result, Lists.removeDuplicates(notes));
   }
 
   private List<QueryOutput> rewriteComponent(List<QueryOutput> outputs) {
@@ -113,7 +124,8 @@ public final class PlacementSearch {
             .limit(MAX_SOURCE_COUNT)
             .toList();
     estimateCount = 0;
-    Candidate best = new Candidate(outputs, Double.NaN);
+    Candidate best = new Candidate(outputs, Double.NaN, null);
+    boolean hasPlacement = false;
     for (RowSource source : sources) {
       double minSaving =
           stageCost + (Double.isNaN(best.cost()) ? 0 : best.cost() * MIN_SAVED_SHARE);
@@ -122,15 +134,13 @@ public final class PlacementSearch {
       }
       try {
         DeferralContext context = prepareSource(best.outputs(), source);
-        if (context == null) {
+        if (context == null || (isForced() && hasPlacement && !context.hasWideColumn())) {
           continue;
         }
-        if (!isForced()) {
-          best = searchPlacements(context, best);
-        } else if (best.outputs().equals(outputs)
-            || context.source().getColumns().stream().anyMatch(context::isWide)) {
-          best = forcePlacement(context, best);
-        }
+        Candidate start = new Candidate(best.outputs(), best.cost(), null);
+        best = isForced() ? forcePlacement(context, start) : searchPlacements(context, start);
+        hasPlacement |= best.propagation() != null;
+        notes.addAll(new DeferralReport(context).describePlacement(best.propagation()));
       } catch (RuntimeException | StackOverflowError e) {
         if (isForced()) {
           throw e;
@@ -154,8 +164,8 @@ public final class PlacementSearch {
         Lists.concat(roots, Lists.map(Plans.listSharedPlans(roots), SharedPlan::getPlan));
     List<RowSource> sources = new ArrayList<>();
     for (int i = 0; i < pending.size(); i++) {
-      RowSource source = RowSource.matchPlan(pending.get(i), registry, factory);
-      if (source == null || !acceptsSelections(source, estimator)) {
+      RowSource source = matchSource(pending.get(i), estimator);
+      if (source == null) {
         pending.addAll(pending.get(i).getInputs());
       } else if (!source.getColumns().isEmpty() && (i >= roots.size() || source.hasSelection())) {
         sources.add(source);
@@ -164,34 +174,42 @@ public final class PlacementSearch {
     return sources;
   }
 
-  private boolean acceptsSelections(RowSource source, Estimator estimator) {
-    return source.listJoinedPlans().stream()
-            .allMatch(plan -> estimator.estimateSize(plan).getByteCount() <= broadcastThreshold)
-        && RowSource.listOperators(source.getPlan()).stream()
-            .filter(node -> source.findSelection(node) != null)
-            .allMatch(
-                node ->
-                    isForced()
-                        ? mode != LateMaterialization.OUTPUT
-                        : estimator.estimateSize(node).rowCount()
-                            >= MIN_SELECTED_SHARE
-                                * estimator.estimateSize(node.getInputs().getFirst()).rowCount());
+  private @Nullable RowSource matchSource(LogicalNode plan, Estimator estimator) {
+    RowSource source = RowSource.matchPlan(plan, registry, factory);
+    return source != null
+            && source.listJoinedPlans().stream()
+ .allMatch(joined -> estimator.estimateSize(joined).getByteCount() <= broadcastThreshold)
+ && RowSource.listOperators(plan).stream()
+                .allMatch(node -> acceptsSelection(node, source.findSelection(node), estimator))
+        ? source
+        : null;
+  }
+
+  private boolean acceptsSelection(
+      LogicalNode node, @Nullable SourceSelection selection, Estimator estimator) {
+    if (selection == null || isForced()) {
+      return selection == null || mode != LateMaterialization.OUTPUT;
+    }
+    Estimate input = estimator.estimateSize(selection.input());
+    return estimator.estimateSize(node).rowCount() >= MIN_SELECTED_SHARE * input.rowCount();
   }
 
   /** Finds {@code source} in a copy of {@code outputs}, and moves operators into it. */
   private @Nullable DeferralContext prepareSource(List<QueryOutput> outputs, RowSource source) {
-    DeferralContext context = findSource(OutputPlans.copySharedPlans(outputs), source);
-    if (context != null) {
-      context =
-          findSource(
-              ColumnPruner.pruneOutputs(new ExpressionPushdown(context).rewriteOutputs()), source);
+    List<Function<DeferralContext, List<QueryOutput>>> rules = new ArrayList<>();
+    rules.add(context -> new ExpressionPushdown(context).rewriteOutputs());
+    if (mode != LateMaterialization.OUTPUT) {
+      rules.add(context -> new DistinctPushdown(context).rewriteOutputs());
     }
-    if (context != null && mode != LateMaterialization.OUTPUT) {
-      context =
-          findSource(
-              ColumnPruner.pruneOutputs(new DistinctPushdown(context).rewriteOutputs()), source);
+    rules.add(
+        context ->
+            new UnionSources(context, plan -> matchSource(plan, context.estimator()) != null)
+                .rewriteOutputs());
+    DeferralContext result = findSource(OutputPlans.copySharedPlans(outputs), source);
+    for (int i = 0; i < rules.size() && result != null; i++) {
+      result = findSource(ColumnPruner.pruneOutputs(rules.get(i).apply(result)), source);
     }
-    return context;
+    return result;
   }
 
   /** A rewrite replaces all operators, but no two scans have the same columns. */
@@ -201,7 +219,7 @@ public final class PlacementSearch {
     List<RowSource> matches =
         Lists.filter(
             listSources(outputs, estimator),
-            source -> RowSource.listScans(source.getPlan()).equals(scans));
+            source -> RowSource.listScans(source.getPlan()).containsAll(scans));
     return matches.size() == 1
         ? new DeferralContext(
             outputs, matches.getFirst(), registry, factory, estimator, broadcastThreshold)
@@ -209,7 +227,7 @@ public final class PlacementSearch {
   }
 
   private Candidate forcePlacement(DeferralContext context, Candidate original) {
-    Placement placement = new Placement(mode == LateMaterialization.EXCEPTIONS, List.of());
+    Placement placement = new Placement(mode == LateMaterialization.EXCEPTIONS && trustsEstimates, List.of());
     Propagation propagation = Propagation.propagate(context, placement);
     if (propagation == null) {
       placement = new Placement(false, List.of());
@@ -223,24 +241,19 @@ public final class PlacementSearch {
     }
     List<QueryOutput> outputs =
         propagation == null ? null : new DeferredPlanBuilder(propagation).buildOutputs();
-    return outputs == null ? original : new Candidate(outputs, Double.NaN);
+    return outputs == null ? original : new Candidate(outputs, Double.NaN, propagation);
   }
 
   private Candidate searchPlacements(DeferralContext context, Candidate original) {
-    Candidate sparse = improvePlacement(context, new Placement(true, List.of()), Double.MAX_VALUE);
+    Candidate sparse = trustsEstimates ? improvePlacement(context, new Placement(true, List.of()), Double.MAX_VALUE) : INFEASIBLE;
     Candidate dense = improvePlacement(context, new Placement(false, List.of()), sparse.cost());
     if (Double.isInfinite(Math.min(sparse.cost(), dense.cost()))) {
       return original;
     }
     Candidate early =
-        Double.isNaN(original.cost()) ? estimateCandidate(original.outputs()) : original;
-    Candidate cheapest = sparse.cost() < dense.cost() ? sparse : dense;
-    boolean isFirstWideSource =
-        Double.isNaN(original.cost())
-            && context.source().getColumns().stream().anyMatch(context::isWide);
-    if (dense.cost() < early.cost()
-        || (isFirstWideSource && cheapest.cost() < early.cost() * WIDE_SHUFFLE_MARGIN)) {
-      return cheapest;
+        Double.isNaN(original.cost()) ? estimateCandidate(original.outputs(), null) : original;
+    if (dense.cost() < early.cost()) {
+      return sparse.cost() < dense.cost() ? sparse : dense;
     }
     double rowWidth = context.estimateWidth(context.source().getColumns());
     double margin = Math.clamp(WIDE_ROW_BYTE_COUNT / rowWidth, 1, NARROW_ROW_MARGIN);
@@ -275,19 +288,18 @@ public final class PlacementSearch {
   private Candidate buildCandidate(@Nullable Propagation propagation) {
     List<QueryOutput> outputs =
         propagation == null ? null : new DeferredPlanBuilder(propagation).buildOutputs();
-    return outputs == null
-        ? new Candidate(List.of(), Double.POSITIVE_INFINITY)
-        : estimateCandidate(outputs);
+    return outputs == null ? INFEASIBLE : estimateCandidate(outputs, propagation);
   }
 
-  private Candidate estimateCandidate(List<QueryOutput> outputs) {
+  private Candidate estimateCandidate(List<QueryOutput> outputs, @Nullable Propagation propagation) {
     estimateCount++;
+    double cost = Double.POSITIVE_INFINITY;
     try {
-      return new Candidate(outputs, costModel.applyAsDouble(OutputPlans.copySharedPlans(outputs)));
+      cost = costModel.applyAsDouble(OutputPlans.copySharedPlans(outputs));
     } catch (LinealException e) {
       logSkippedPlan(e);
-      return new Candidate(outputs, Double.POSITIVE_INFINITY);
     }
+    return new Candidate(outputs, cost, propagation);
   }
 
   /** A plan with lookups has more stages and operators, so it alone can exceed a limit. */

@@ -55,6 +55,7 @@ final class Propagation {
 
   private final IdentityHashMap<LogicalNode, Edge> edges = new IdentityHashMap<>();
   private FlowAnalysis flows;
+  private @Nullable LogicalNode obstacle;
   private boolean hasConflict;
   private boolean isFeasible = true;
 
@@ -78,6 +79,17 @@ final class Propagation {
     return null;
   }
 
+  /** Returns the first operator that cannot take the default rows, or null. */
+  static @Nullable LogicalNode findSparseObstacle(DeferralContext context) {
+    Propagation result = new Propagation(context, new Placement(true, List.of()));
+    for (int pass = 0; pass < MAX_PASS_COUNT && result.obstacle == null && result.isFeasible; pass++) {
+      if (result.runPass()) {
+        break;
+      }
+    }
+    return result.obstacle;
+  }
+
   DeferralContext getContext() {
     return context;
   }
@@ -99,6 +111,11 @@ final class Propagation {
     return Lists.filter(OutputPlans.listNodes(context.outputs()), edges::containsKey);
   }
 
+  /** Omits the reads of the source, below which there is nothing to derive. */
+  List<LogicalNode> listConsumers() {
+    return Lists.filter(listNodes(), node -> !context.isSource(node) && !isDenseRead(node));
+  }
+
   /** Returns whether {@code node} is a read of the source that has all its rows. */
   boolean isDenseRead(LogicalNode node) {
     return context.isSharedSource(node)
@@ -115,8 +132,9 @@ final class Propagation {
   }
 
   private boolean prefersRepetition(JoinedInput input) {
+    // Without a match, the result of IN is still unknown.
     return !getNodes(Kind.MATCH).contains(input.join())
-        && estimateMatchShare(input) > MAX_MATCH_SHARE;
+        && (input.join().membership() != null || estimateMatchShare(input) > MAX_MATCH_SHARE);
   }
 
   /** Returns whether the properties are final. */
@@ -233,6 +251,7 @@ final class Propagation {
   private void resolveConflict(LogicalNode node, List<Properties> inputs) {
     int inputIndex = Lists.findIndexes(inputs, input -> input.flow() instanceof Carried).getLast();
     if (!tryMatchDecisiveJoin((Carried) inputs.get(inputIndex).flow(), node.getExpressions())) {
+      obstacle = node;
       restoreRows(ColumnNeeds.listProducers(node).get(inputIndex));
     }
   }

@@ -1,5 +1,7 @@
 package io.lineal.planner.deferral;
 
+import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -67,7 +69,8 @@ record StepRepetition(ColumnRegistry registry, Expression isAffected) {
       LogicalNode other,
       List<Expression> expressions,
       @Nullable ColumnReference mark) {
-    List<Expression> conditions = expressions.subList(0, join.conditions().size());
+    List<Expression> values = Lists.map(expressions, value -> guardCondition(value, rows, other));
+    List<Expression> conditions = values.subList(0, join.conditions().size());
     if (join.kind().emitsRightColumns()) {
       List<Expression> guarded = Lists.append(conditions, isAffected);
       if (join.kind() != JoinKind.INNER) {
@@ -86,12 +89,27 @@ record StepRepetition(ColumnRegistry registry, Expression isAffected) {
             other,
             List.copyOf(conditions),
             result,
-            join.membership() == null ? null : (Call) expressions.getLast());
+            join.membership() == null ? null : (Call) values.getLast());
     return switch (join.kind()) {
       case SEMI -> addFilter(marked, List.of(result));
       case ANTI -> addFilter(marked, List.of(Expressions.createPredicate("not", result)));
       default -> marked;
     };
+  }
+
+  /** Keeps the other rows from raising an error in {@code condition}, and a key hashable. */
+  private Expression guardCondition(Expression condition, LogicalNode rows, LogicalNode other) {
+    if (!Fallibility.canFail(condition)) {
+      return condition;
+    }
+    return EquiCondition.matchCondition(condition, rows.getColumns(), other.getColumns()) == null
+        ? Expressions.createIf(isAffected, condition)
+        : Expressions.mapArguments(
+            condition,
+            key ->
+                Expressions.usesAny(key, rows.getColumns())
+                    ? Expressions.createIf(isAffected, key)
+                    : key);
   }
 
   private ColumnReference createFlag() {

@@ -1,5 +1,6 @@
 package io.lineal.planner.deferral;
 
+import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
@@ -43,6 +44,9 @@ record Trace(
 
   /** Returns the trace above {@code node}, or null if it passes none of this input's columns. */
   @Nullable Trace passOperator(LogicalNode node, int inputIndex, DeferralContext context) {
+    if (node instanceof TopN top && context.hasFrequentKey(top.input(), top.partitionKeys())) {
+      return null;
+    }
     GroupRow groupRow =
         node instanceof Aggregate aggregate ? GroupRow.chooseRow(aggregate, this, context) : null;
     Map<ColumnReference, ColumnReference> passed =

@@ -21,7 +21,7 @@ public final class Explainer {
         Lists.concat(
             Lists.concat(
                 Lists.map(plan.stages(), Explainer::formatStage),
-                Lists.map(describeChecks(plan), check -> check + "\n")),
+                Lists.map(Lists.concat(Lists.map(plan.deferralNotes(), note -> "Columns: " + note), describeChecks(plan)), line -> line + "\n")),
             Lists.map(
                 listCatalogChanges(plan), change -> "After the last commit: " + change + "\n")));
   }
@@ -100,6 +100,7 @@ public final class Explainer {
       OperatorFormatter.formatTree(stage.root()).forEach(item.putArray("operators")::add);
     }
     describeChecks(plan).forEach(json.putArray("size_checks")::add);
+    plan.deferralNotes().forEach(json.putArray("deferred_columns")::add);
     listCatalogChanges(plan).forEach(json.putArray("catalog_changes")::add);
     return json;
   }

@@ -1,5 +1,6 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.statistics.ColumnEstimate;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.ErrorSite;
 import io.lineal.core.error.LinealException;
@@ -216,7 +217,13 @@ final class StageCollector {
     sizesByStageId.put(stageId, size);
     rowWidthsByStageId.put(stageId, size.getRowWidth(producer.columns()));
     double byteCount = size.rowCount() * getRowWidth(stageId);
-    shuffledBytesByStageId.put(stageId, byteCount);
+    // A narrow column shrinks to 0.4 of its estimate in a shuffle, and a wide one to 0.8.
+    double wideRowWidth =
+        producer.columns().stream()
+            .mapToDouble(column -> size.getColumn(column).byteWidth())
+            .filter(width -> width >= ColumnEstimate.WIDE_BYTE_COUNT)
+            .sum();
+    shuffledBytesByStageId.put(stageId, byteCount + size.rowCount() * wideRowWidth);
     addSortCost(producer, size);
     taskCount.raiseEstimate(sizing.countForInput(byteCount));
     if (producer.root() instanceof PlanNode.TopN top) {

@@ -35,6 +35,9 @@ public record ColumnEstimate(
     this(domainSize, measured, tableRowCount, byteWidth, minimum, maximum, null);
   }
 
+  /** Values of this many bytes are text, which no encoding of a shuffle shrinks, unlike keys. */
+  public static final double WIDE_BYTE_COUNT = 64;
+
   static ColumnEstimate createUnknown(DataType type, double rowCount) {
     boolean bounded = type.kind() == TypeKind.BOOLEAN;
     return new ColumnEstimate(

@@ -53,6 +53,12 @@ final class FilterEstimator {
               input,
               getSelectivity(input, arguments.getFirst())
                   + getSelectivity(input, arguments.getLast()));
+      // A filter that only some rows must pass, as above a lookup.
+      case "case" when arguments.size() == 3 && arguments.getLast().equals(Expressions.TRUE) ->
+          scaleRows(input, getSelectivity(input, arguments.get(1)));
+      // NOT IN and NOT EXISTS usually exclude few rows.
+      case "not" when arguments.getFirst() instanceof ColumnReference ->
+          scaleRows(input, FLAG_SELECTIVITY);
       case "not" ->
           scaleRows(
               input,

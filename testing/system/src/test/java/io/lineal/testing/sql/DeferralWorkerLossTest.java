@@ -31,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A script with two outputs and deferred columns writes the tables of the plan without lookups, or
- * raises its error, although a worker is killed at a random stage.
+ * raises its error, although workers are killed at a random stage.
  */
 @ProcessTest
 class DeferralWorkerLossTest {
@@ -66,7 +66,7 @@ class DeferralWorkerLossTest {
     int killCount = 0;
     int rollbackCount = 0;
     // A job can end before its kill. Its result is checked too, but another seed follows.
-    for (int seed = FIRST_SEED; killCount < KILL_COUNT; seed++) {
+    for (int seed = FIRST_SEED; killCount < KILL_COUNT || rollbackCount < KILL_COUNT / 4; seed++) {
       assertThat(seed).isLessThan(FIRST_SEED + 20 * KILL_COUNT);
       Random random = new Random(new Random(seed).nextLong());
       PipelineQueryGenerator generator = new PipelineQueryGenerator(random);
@@ -89,8 +89,8 @@ class DeferralWorkerLossTest {
       List<Long> processIds = cluster.waitForWorkers();
       JobStatus atKill = waitForRandomStage(cluster.createClient().submitJob(request), random);
       if (!atKill.state().isTerminal()) {
-        ProcessHandle.of(processIds.get(random.nextInt(processIds.size())))
-            .ifPresent(ProcessHandle::destroyForcibly);
+        List<Long> victims = processIds.subList(random.nextInt(processIds.size()), processIds.size());
+        victims.forEach(id -> ProcessHandle.of(id).ifPresent(ProcessHandle::destroyForcibly));
         killCount++;
       }
       JobStatus actual = waitForJob(atKill);
@@ -117,7 +117,7 @@ class DeferralWorkerLossTest {
   /** Returns once a stage in the later half of the job has completed a task. */
   private static JobStatus waitForRandomStage(JobStatus submitted, Random random) {
     JobService client = cluster.createClient();
-    double position = 0.4 + random.nextDouble() / 2;
+    double position = 0.5 + random.nextDouble() * 0.4;
     JobStatus status = submitted;
     while (!status.state().isTerminal()
         && status.stages().stream().filter(stage -> stage.completedTaskCount() > 0).count()

@@ -53,12 +53,13 @@ final class PipelineQueryGenerator {
 
   /** Returns a script that writes {@code first} and {@code second} from temporary views. */
   String generateScript() {
-    String first = generateResult(generateViews());
+    // A join back makes later stages read the draws.
+    String first = generateResult(addView(generateJoinBack(addView(generateDraw(generateViews())))));
     return "%s\nINSERT OVERWRITE first %s;\n%sINSERT OVERWRITE second %s;"
         .formatted(
             String.join("\n", formatViews("CREATE TEMPORARY VIEW %s AS %s;")),
             first,
-            chooseText("", "COMMIT;\n"),
+            chooseText("", "", "COMMIT;\n"),
             generateResult(chooseView()));
   }
 
@@ -161,7 +162,7 @@ final class PipelineQueryGenerator {
       case 13 -> generateGroups(from);
       case 14 -> generateJoin(from).replaceFirst("SELECT", "SELECT DISTINCT");
       case 12 ->
-          selectColumns() + from + "UNION ALL " + selectColumns() + " FROM " + chooseView() + " c";
+          chooseText(selectColumns() + from, generateJoin(from)) + " UNION ALL " + selectColumns() + " FROM " + chooseText(chooseView(), "(" + generateSource() + ")") + " c";
       default ->
           "%s%sLEFT ANTI JOIN hot h USING (visitor) UNION ALL %s%sLEFT SEMI JOIN hot h USING (visitor)"
               .formatted(selectColumns(), from, selectColumns("salt", generateRandomValue()), from);
@@ -202,6 +203,7 @@ final class PipelineQueryGenerator {
                     .formatted(chooseText(input, "r0", "clicks"), draw))
             + from,
         selectColumns("salt", "if(c.ts > 9, %s, 0)".formatted(draw)) + from,
+        selectColumns("salt", "if(c.ts > 6, %s, 0)".formatted(draw), "extra", "if(c.ts > 6, int(rand() > 2), %s)".formatted(generateDivision("c.code"))) + from,
         selectColumns("salt", draw) + from);
   }
 
@@ -216,7 +218,7 @@ final class PipelineQueryGenerator {
                     "c.channel <=> d.channel",
                     "c.extra = d.weight",
                     "length(c.url) % 5 = d.channel"),
-                chooseText("", "", "AND d.weight > c.ts"));
+                chooseText("", "", "AND d.weight > c.ts", "AND d.weight > " + generateDivision("c.code + d.channel")));
     String orders =
         " orders o ON c.visitor = o.visitor "
             + chooseText("", "AND c.ts = o.ts", "AND c.ts < o.ts AND c.salt = 0");
