@@ -37,7 +37,9 @@ final class FilterEstimator {
   }
 
   private static Estimate applyPredicate(Estimate input, Expression predicate) {
-    if (!(predicate instanceof Call call)) {
+    // A negated flag, such as the result of NOT IN, usually excludes few rows too.
+    if (!(predicate instanceof Call call)
+        || (call.function().equals("not") && call.arguments().getFirst() instanceof ColumnReference)) {
       return scaleRows(input, FLAG_SELECTIVITY);
     }
     Expression range = findBoundedRange(input, call);
@@ -53,12 +55,9 @@ final class FilterEstimator {
               input,
               getSelectivity(input, arguments.getFirst())
                   + getSelectivity(input, arguments.getLast()));
-      // A filter that only some rows must pass, as above a lookup.
-      case "case" when arguments.size() == 3 && arguments.getLast().equals(Expressions.TRUE) ->
-          scaleRows(input, getSelectivity(input, arguments.get(1)));
-      // NOT IN and NOT EXISTS usually exclude few rows.
-      case "not" when arguments.getFirst() instanceof ColumnReference ->
-          scaleRows(input, FLAG_SELECTIVITY);
+      // A filter that only some rows must pass, as above a lookup, has TRUE for the others.
+      case "case" ->
+          scaleRows(input, arguments.size() == 3 && arguments.getLast().equals(Expressions.TRUE) ? getSelectivity(input, arguments.get(1)) : DEFAULT_SELECTIVITY);
       case "not" ->
           scaleRows(
               input,
