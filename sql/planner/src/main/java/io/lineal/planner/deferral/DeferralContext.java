@@ -67,8 +67,7 @@ record DeferralContext(
    * Returns whether one value of {@code keys} has more rows than a task should get. An operator
    * with a partial step then needs that step, which would follow a shuffle of the row ids.
    */
-  boolean hasFrequentKey(LogicalNode input, List<ColumnReference> keys) {
-    Estimate size = estimateSize(input);
+  static boolean hasFrequentKey(Estimate size, List<ColumnReference> keys) {
     return size.rowCount() > MAX_KEY_ROW_COUNT
         && size.rowCount() * size.measureMaxKeyShare(keys) > MAX_KEY_ROW_COUNT;
   }

@@ -1,5 +1,6 @@
 package io.lineal.planner.deferral;
 
+import io.lineal.planner.logical.Expressions;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.EquiCondition;
@@ -59,7 +60,7 @@ record DistinctPushdown(DeferralContext context) {
   /** Returns the rows of {@code node} that differ in {@code keys}, or null. */
   private @Nullable LogicalNode tryDeduplicate(LogicalNode node, Set<ColumnReference> keys) {
     if (context.isSource(node)) {
-      return keys.containsAll(node.getColumns()) && !node.getColumns().isEmpty()
+      return findDeterminedColumns(node, keys).containsAll(node.getColumns()) && !node.getColumns().isEmpty()
           ? Plans.createDistinct(node, node.getColumns())
           : null;
     }
@@ -73,10 +74,7 @@ record DistinctPushdown(DeferralContext context) {
     }
     return switch (node) {
       case Filter _, Project _ -> {
-        Map<ColumnReference, ColumnReference> passed = ColumnNeeds.findPassedColumns(node, 0);
-        passed.keySet().retainAll(keys);
-        LogicalNode input =
-            tryDeduplicate(node.getInputs().getFirst(), new HashSet<>(passed.values()));
+        LogicalNode input = tryDeduplicate(node.getInputs().getFirst(), findInputKeys(node, keys));
         yield input == null ? null : node.withInputs(List.of(input));
       }
       case Join join -> {
@@ -116,6 +114,25 @@ record DistinctPushdown(DeferralContext context) {
     return rows == null
         ? null
         : join.withInputs(inputIndex == 0 ? List.of(rows, other) : List.of(other, rows));
+  }
+
+  private static Set<ColumnReference> findInputKeys(LogicalNode node, Set<ColumnReference> keys) {
+    Map<ColumnReference, ColumnReference> passed = ColumnNeeds.findPassedColumns(node, 0);
+    passed.keySet().retainAll(keys);
+    return new HashSet<>(passed.values());
+  }
+
+  /** Adds to {@code keys} the columns that are computed from them, such as the key of a join. */
+  private static Set<ColumnReference> findDeterminedColumns(
+      LogicalNode node, Set<ColumnReference> keys) {
+    Set<ColumnReference> columns = new HashSet<>(keys);
+    if (node instanceof Project project) {
+      Set<ColumnReference> inputs = findDeterminedColumns(project.input(), findInputKeys(node, keys));
+      inputs.removeIf(column -> column.type().containsFloatingPoint());
+      Lists.filter(project.assignments(), item -> Expressions.usesOnly(item.expression(), inputs))
+          .forEach(item -> columns.add(item.column()));
+    }
+    return columns;
   }
 
   private static boolean hasFloatingPoint(Collection<? extends Expression> values) {

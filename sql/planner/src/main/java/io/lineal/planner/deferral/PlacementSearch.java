@@ -53,13 +53,15 @@ public final class PlacementSearch {
   private static final double MAX_IMPROVEMENT = 1.3;
 
   /**
-   * Rows too narrow for a dense placement are shuffled far more cheaply than their size suggests.
-   * On such rows a sparse one had 0.63 of the estimated cost, and took 1.16 times the CPU time.
+   * Short, regular rows are shuffled far more cheaply than their size suggests. On rows of 111 bytes
+   * a sparse placement had 0.52 of the estimated cost, and took 1.18 times the CPU time.
    */
-  private static final double NARROW_ROW_MARGIN = 2;
+  private static final double NARROW_ROW_MARGIN = 2.5;
 
-  /** From this many bytes per row, the estimated cost needs no margin. */
-  private static final double WIDE_ROW_BYTE_COUNT = 160;
+  /** The margin falls from its maximum to 1 between these widths, and a wide column removes it. */
+  private static final double NARROW_ROW_BYTE_COUNT = 128;
+
+  private static final double WIDE_ROW_BYTE_COUNT = 192;
 
   /** {@code propagation} is null for the outputs that the search started from. */
   private record Candidate(List<QueryOutput> outputs, double cost, @Nullable Propagation propagation) {}
@@ -191,7 +193,10 @@ public final class PlacementSearch {
       return selection == null || mode != LateMaterialization.OUTPUT;
     }
     Estimate input = estimator.estimateSize(selection.input());
-    return estimator.estimateSize(node).rowCount() >= MIN_SELECTED_SHARE * input.rowCount();
+    // A DISTINCT spreads its frequent keys.
+    return estimator.estimateSize(node).rowCount() >= MIN_SELECTED_SHARE * input.rowCount()
+        && (selection.kind() == SourceSelection.Kind.DISTINCT
+            || !DeferralContext.hasFrequentKey(input, selection.keys()));
   }
 
   /** Finds {@code source} in a copy of {@code outputs}, and moves operators into it. */
@@ -252,12 +257,16 @@ public final class PlacementSearch {
     }
     Candidate early =
         Double.isNaN(original.cost()) ? estimateCandidate(original.outputs(), null) : original;
-    if (dense.cost() < early.cost()) {
-      return sparse.cost() < dense.cost() ? sparse : dense;
-    }
+    Candidate cheapest = sparse.cost() < dense.cost() ? sparse : dense;
+    return cheapest.cost() * computeMargin(context) < early.cost() ? cheapest : early;
+  }
+
+  private static double computeMargin(DeferralContext context) {
     double rowWidth = context.estimateWidth(context.source().getColumns());
-    double margin = Math.clamp(WIDE_ROW_BYTE_COUNT / rowWidth, 1, NARROW_ROW_MARGIN);
-    return sparse.cost() * margin < early.cost() ? sparse : early;
+    double narrowness =
+        Math.clamp(
+            (WIDE_ROW_BYTE_COUNT - rowWidth) / (WIDE_ROW_BYTE_COUNT - NARROW_ROW_BYTE_COUNT), 0, 1);
+    return context.hasWideColumn() ? 1 : 1 + (NARROW_ROW_MARGIN - 1) * narrowness;
   }
 
   /** Returns the cheapest candidate near {@code start}. Its cost is infinite if none exists. */

@@ -44,7 +44,7 @@ record Trace(
 
   /** Returns the trace above {@code node}, or null if it passes none of this input's columns. */
   @Nullable Trace passOperator(LogicalNode node, int inputIndex, DeferralContext context) {
-    if (node instanceof TopN top && context.hasFrequentKey(top.input(), top.partitionKeys())) {
+    if (node instanceof TopN top && DeferralContext.hasFrequentKey(context.estimateSize(top.input()), top.partitionKeys())) {
       return null;
     }
     GroupRow groupRow =
