@@ -60,7 +60,7 @@ final class ActiveRows {
                 Lists.filter(
                     input.getOther().getColumns(),
                     column ->
-                        !context.registry().getName(column).equals(ColumnRegistry.ROW_KEY_NAME)));
+                        !context.isRowKey(column)));
     if (other.getByteCount() <= context.broadcastThreshold() && (isDecisive || hasOnlyKeys)) {
       return 0;
     }

@@ -59,6 +59,10 @@ record DeferralContext(
     return sourceColumns.isEmpty() ? 0 : estimateSize(source.getPlan()).getRowWidth(sourceColumns);
   }
 
+  boolean isRowKey(ColumnReference column) {
+    return registry.getName(column).equals(ColumnRegistry.ROW_KEY_NAME);
+  }
+
   boolean hasWideColumn() {
     return source.getColumns().stream().anyMatch(this::isWide);
   }

@@ -146,10 +146,12 @@ final class ExpressionPushdown {
     return false;
   }
 
+  /** The key of a seeded draw stays, since only the rows that draw need it. */
   private @Nullable ColumnReference tryPushCall(Expression value, List<LogicalNode> inputs) {
     if (!(value instanceof Call)
         || Expressions.isVolatile(value)
         || Expressions.getColumns(value).isEmpty()
+        || Expressions.getColumns(value).stream().anyMatch(context::isRowKey)
         || (hasLimit && Fallibility.canFail(value))) {
       return null;
     }

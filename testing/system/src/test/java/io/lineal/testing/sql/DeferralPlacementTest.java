@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The search gives large inputs a narrow plan, and {@code explain} describes it. */
+/** Row ids and default rows pass the operators that they can, and {@code explain} describes it. */
 class DeferralPlacementTest {
   private static final String SPARSE = "only rows that draw or match";
 
@@ -63,7 +63,7 @@ class DeferralPlacementTest {
             .formatted(source, draw)
             .replace("SELECT u.*,", "SELECT u.id, u.visitor, u.ts, u.url, u.channel,");
 
-    assertThat(planNotes(sql)).singleElement().asString().contains("clicks defers", "url", SPARSE);
+    assertThat(planNotes(sql, "exceptions")).singleElement().asString().contains("clicks defers", "url", SPARSE);
   }
 
   @ParameterizedTest
@@ -79,7 +79,7 @@ class DeferralPlacementTest {
           UNION ALL SELECT visitor, url, 0 FROM app_clicks)"""
       })
   void rowIdPassesTheOperator(String sql) {
-    assertThat(planNotes(sql))
+    assertThat(planNotes(sql, "auto"))
         .anyMatch(note -> note.matches("clicks.* defers .*url.*"))
         .noneMatch(note -> note.contains("cannot defer"));
   }
@@ -100,8 +100,8 @@ class DeferralPlacementTest {
     assertThat(Explainer.toJson(plan).get("deferred_columns").toString()).contains(expectedText);
   }
 
-  private static List<String> planNotes(String sql) {
-    return PlanRunner.planQuery(sql, catalog, Map.of()).deferralNotes().stream()
+  private static List<String> planNotes(String sql, String mode) {
+    return PlanRunner.planQuery(sql, catalog, Map.of("scan.late_materialization", mode)).deferralNotes().stream()
         .filter(note -> !note.startsWith("orders"))
         .toList();
   }
