@@ -57,7 +57,8 @@ final class PlanSelector {
                 registry,
                 factory,
                 settings,
-                StagePlanner.estimateStageCost(context), firstBoundedGroup > 0,
+                StagePlanner.estimateStageCost(context),
+                firstBoundedGroup > 0,
                 candidate -> planStages(candidate, firstBoundedGroup).cost())
             .rewriteOutputs(outputs);
     try {

@@ -31,7 +31,6 @@ import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
-import io.lineal.planner.stage.StagePlanner;
 import io.lineal.planner.statistics.Measurements;
 import io.lineal.planner.statistics.Pilot;
 import java.util.List;
@@ -150,7 +149,8 @@ public final class Planner {
             null,
             metastore == null ? ViewAccess.NONE : metastore.getViews().describeAccess(),
             analyzer.findLiteralNameOffsets(source.getScript()),
-            selection.planned().sizeChecks(), selection.deferralNotes());
+            selection.planned().sizeChecks(),
+            selection.deferralNotes());
     return new PlannedStatements(plan, analyzer.getSession());
   }
 

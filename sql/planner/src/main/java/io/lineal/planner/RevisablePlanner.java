@@ -5,7 +5,6 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.SizeCheck;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StagePlan;
-import io.lineal.core.settings.PlannerSettings;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.QueryOutput;

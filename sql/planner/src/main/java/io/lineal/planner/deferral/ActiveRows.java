@@ -3,7 +3,6 @@ package io.lineal.planner.deferral;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.deferral.FlowAnalysis.JoinedInput;
-import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.ExceptionCriteria;
 import io.lineal.planner.logical.ExceptionCriteria.Match;
@@ -58,9 +57,7 @@ final class ActiveRows {
         Lists.map(match.keys(), EquiCondition::right)
             .containsAll(
                 Lists.filter(
-                    input.getOther().getColumns(),
-                    column ->
-                        !context.isRowKey(column)));
+                    input.getOther().getColumns(), column -> !context.registry().isRowKey(column)));
     if (other.getByteCount() <= context.broadcastThreshold() && (isDecisive || hasOnlyKeys)) {
       return 0;
     }

@@ -1,6 +1,5 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.planner.statistics.ColumnEstimate;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
@@ -17,6 +16,7 @@ import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.LogicalNode.Union;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.RowSource;
+import io.lineal.planner.statistics.ColumnEstimate;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
 import java.util.Collection;
@@ -57,10 +57,6 @@ record DeferralContext(
   /** Returns the bytes per row of some columns of the source. */
   double estimateWidth(Collection<ColumnReference> sourceColumns) {
     return sourceColumns.isEmpty() ? 0 : estimateSize(source.getPlan()).getRowWidth(sourceColumns);
-  }
-
-  boolean isRowKey(ColumnReference column) {
-    return registry.getName(column).equals(ColumnRegistry.ROW_KEY_NAME);
   }
 
   boolean hasWideColumn() {

@@ -1,9 +1,9 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.SharedRead;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -46,7 +46,8 @@ record DeferralReport(DeferralContext context) {
     obstacles.forEach(obstacle -> lines.add(name + " cannot defer " + obstacle));
     if (lines.isEmpty()
         && context.hasWideColumn()
-        && propagation.listNodes().stream().anyMatch(node -> propagation.getEdge(node).hasLookup())) {
+        && propagation.listNodes().stream()
+            .anyMatch(node -> propagation.getEdge(node).hasLookup())) {
       lines.add(name + " defers nothing, since a lookup is estimated to cost more than it saves");
     }
     return lines;
@@ -66,7 +67,8 @@ record DeferralReport(DeferralContext context) {
       for (int i = 0; i < inputs.size(); i++) {
         Propagation.Edge edge = propagation.getEdge(inputs.get(i));
         Trace below = edge.below().trace();
-        if (below != null && !(node instanceof SharedRead)
+        if (below != null
+            && !(node instanceof SharedRead)
             && (context.movesRows(node, i) || (below.hasMoved() && !edge.hasLookup()))) {
           List<ColumnReference> lost = Lists.filter(below.listDeferredColumns(), context::isWide);
           if (above != null && above.inputIndexes().contains(i)) {

@@ -1,9 +1,9 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.planner.logical.Expressions;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.EquiCondition;
+import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
@@ -60,7 +60,8 @@ record DistinctPushdown(DeferralContext context) {
   /** Returns the rows of {@code node} that differ in {@code keys}, or null. */
   private @Nullable LogicalNode tryDeduplicate(LogicalNode node, Set<ColumnReference> keys) {
     if (context.isSource(node)) {
-      return findDeterminedColumns(node, keys).containsAll(node.getColumns()) && !node.getColumns().isEmpty()
+      return findDeterminedColumns(node, keys).containsAll(node.getColumns())
+              && !node.getColumns().isEmpty()
           ? Plans.createDistinct(node, node.getColumns())
           : null;
     }
@@ -127,7 +128,8 @@ record DistinctPushdown(DeferralContext context) {
       LogicalNode node, Set<ColumnReference> keys) {
     Set<ColumnReference> columns = new HashSet<>(keys);
     if (node instanceof Project project) {
-      Set<ColumnReference> inputs = findDeterminedColumns(project.input(), findInputKeys(node, keys));
+      Set<ColumnReference> inputs =
+          findDeterminedColumns(project.input(), findInputKeys(node, keys));
       inputs.removeIf(column -> column.type().containsFloatingPoint());
       Lists.filter(project.assignments(), item -> Expressions.usesOnly(item.expression(), inputs))
           .forEach(item -> columns.add(item.column()));

@@ -1,6 +1,5 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.planner.statistics.ColumnEstimate;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
@@ -24,6 +23,7 @@ import io.lineal.planner.logical.LogicalNode.Window;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.statistics.ColumnEstimate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +151,7 @@ final class ExpressionPushdown {
     if (!(value instanceof Call)
         || Expressions.isVolatile(value)
         || Expressions.getColumns(value).isEmpty()
-        || Expressions.getColumns(value).stream().anyMatch(context::isRowKey)
+        || Expressions.getColumns(value).stream().anyMatch(context.registry()::isRowKey)
         || (hasLimit && Fallibility.canFail(value))) {
       return null;
     }

@@ -235,7 +235,9 @@ final class FlowAnalysis {
     JoinedInput input = new JoinedInput(join, inputIndex, createMatch(join, keys, carried));
     boolean canMatch =
         !input.match().keys().isEmpty() && keys.stream().anyMatch(key -> isNullKey(key, carried));
-    if (isIndependent && context.broadcastsOtherInput(join, inputIndex) && (!canMatch || prefersRepetition.test(input))) {
+    if (isIndependent
+        && context.broadcastsOtherInput(join, inputIndex)
+        && (!canMatch || prefersRepetition.test(input))) {
       return repeatJoin(input, carried);
     }
     if (!canMatch || !(isIndependent || tryNarrowClosure(keys, carried, other))) {

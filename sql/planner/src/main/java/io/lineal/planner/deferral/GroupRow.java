@@ -62,7 +62,9 @@ record GroupRow(
           case "first", "last" -> call.arguments().size() == 1;
           case "min_by", "max_by" -> call.arguments().size() == 2;
           case "min", "max" ->
-              call.column().type().getLayout() == Layout.BYTES && !DeferralContext.hasFrequentKey(context.estimateSize(aggregate.input()), aggregate.keys())
+              call.column().type().getLayout() == Layout.BYTES
+                  && !DeferralContext.hasFrequentKey(
+                      context.estimateSize(aggregate.input()), aggregate.keys())
                   && context.estimateSize(aggregate).rowCount()
                       >= MIN_GROUPS_PER_ROW * context.estimateSize(aggregate.input()).rowCount();
           default -> false;

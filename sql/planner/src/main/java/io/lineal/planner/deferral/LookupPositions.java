@@ -95,7 +95,9 @@ final class LookupPositions {
   /** Returns a lookup after each aggregation, which can then group by a digest of all its keys. */
   List<Choice> listKeyLookups() {
     return Lists.map(
-        Lists.filter(propagation.listConsumers(), node -> node instanceof Aggregate && isWorthDeferring(node)),
+        Lists.filter(
+            propagation.listConsumers(),
+            node -> node instanceof Aggregate && isWorthDeferring(node)),
         node -> new Choice(Kind.LOOKUP, node));
   }
 

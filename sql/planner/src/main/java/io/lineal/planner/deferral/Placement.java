@@ -22,7 +22,9 @@ record Placement(boolean isSparse, List<Choice> choices) {
     /** A lookup restores the inactive rows, and the id continues. */
     RESTORATION,
     /** The operator is a join whose matches are active, instead of being repeated by the lookup. */
-    MATCH
+    MATCH,
+    /** The operator is a join that the lookup repeats, although few rows may match. */
+    REPETITION
   }
 
   /** {@code node} is compared by identity. */

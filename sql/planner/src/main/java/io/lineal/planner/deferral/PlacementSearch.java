@@ -1,8 +1,5 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.planner.logical.SourceSelection;
-import io.lineal.planner.statistics.Estimate;
-import java.util.function.Function;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.PlannerSettings;
@@ -13,17 +10,21 @@ import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
+import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.SharedPlan;
+import io.lineal.planner.logical.SourceSelection;
 import io.lineal.planner.optimizer.ColumnPruner;
+import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +54,8 @@ public final class PlacementSearch {
   private static final double MAX_IMPROVEMENT = 1.3;
 
   /**
-   * Short, regular rows are shuffled far more cheaply than their size suggests. On rows of 111 bytes
-   * a sparse placement had 0.52 of the estimated cost, and took 1.18 times the CPU time.
+   * Short, regular rows are shuffled far more cheaply than their size suggests. On rows of 111
+   * bytes a sparse placement had 0.52 of the estimated cost, and took 1.18 times the CPU time.
    */
   private static final double NARROW_ROW_MARGIN = 2.5;
 
@@ -64,12 +65,16 @@ public final class PlacementSearch {
   private static final double WIDE_ROW_BYTE_COUNT = 192;
 
   /** {@code propagation} is null for the outputs that the search started from. */
-  private record Candidate(List<QueryOutput> outputs, double cost, @Nullable Propagation propagation) {}
+  private record Candidate(
+      List<QueryOutput> outputs, double cost, @Nullable Propagation propagation) {}
 
-  /** Outputs with shared plans of their own, and the lines that describe them in {@code explain}. */
+  /**
+   * Outputs with shared plans of their own, and the lines that describe them in {@code explain}.
+   */
   public record DeferredOutputs(List<QueryOutput> outputs, List<String> notes) {}
 
-  private static final Candidate INFEASIBLE = new Candidate(List.of(), Double.POSITIVE_INFINITY, null);
+  private static final Candidate INFEASIBLE =
+      new Candidate(List.of(), Double.POSITIVE_INFINITY, null);
 
   private final ColumnRegistry registry;
   private final ExpressionFactory factory;
@@ -83,7 +88,8 @@ public final class PlacementSearch {
 
   /**
    * @param stageCost the fixed cost of a stage, in the bytes that {@code costModel} counts
-   * @param trustsEstimates whether a source may be sparse, which broadcasts inputs by their estimate
+   * @param trustsEstimates whether a source may be sparse, which broadcasts inputs by their
+   *     estimate
    * @param costModel may change the shared plans of its argument
    */
   public PlacementSearch(
@@ -179,12 +185,21 @@ public final class PlacementSearch {
   private @Nullable RowSource matchSource(LogicalNode plan, Estimator estimator) {
     RowSource source = RowSource.matchPlan(plan, registry, factory);
     return source != null
+            && !(source.hasSelection() && computesDrawKey(plan))
             && source.listJoinedPlans().stream()
- .allMatch(joined -> estimator.estimateSize(joined).getByteCount() <= broadcastThreshold)
- && RowSource.listOperators(plan).stream()
+                .allMatch(
+                    joined -> estimator.estimateSize(joined).getByteCount() <= broadcastThreshold)
+            && RowSource.listOperators(plan).stream()
                 .allMatch(node -> acceptsSelection(node, source.findSelection(node), estimator))
         ? source
         : null;
+  }
+
+  /** Only the rows that draw need that key, and in the source it would cost DISTINCT a shuffle. */
+  private boolean computesDrawKey(LogicalNode plan) {
+    return plan instanceof Project project
+        && (ColumnNeeds.findExaminedColumns(project).stream().anyMatch(registry::isRowKey)
+            || computesDrawKey(project.input()));
   }
 
   private boolean acceptsSelection(
@@ -232,7 +247,8 @@ public final class PlacementSearch {
   }
 
   private Candidate forcePlacement(DeferralContext context, Candidate original) {
-    Placement placement = new Placement(mode == LateMaterialization.EXCEPTIONS && trustsEstimates, List.of());
+    Placement placement =
+        new Placement(mode == LateMaterialization.EXCEPTIONS && trustsEstimates, List.of());
     Propagation propagation = Propagation.propagate(context, placement);
     if (propagation == null) {
       placement = new Placement(false, List.of());
@@ -250,7 +266,10 @@ public final class PlacementSearch {
   }
 
   private Candidate searchPlacements(DeferralContext context, Candidate original) {
-    Candidate sparse = trustsEstimates ? improvePlacement(context, new Placement(true, List.of()), Double.MAX_VALUE) : INFEASIBLE;
+    Candidate sparse =
+        trustsEstimates
+            ? improvePlacement(context, new Placement(true, List.of()), Double.MAX_VALUE)
+            : INFEASIBLE;
     Candidate dense = improvePlacement(context, new Placement(false, List.of()), sparse.cost());
     if (Double.isInfinite(Math.min(sparse.cost(), dense.cost()))) {
       return original;
@@ -300,7 +319,8 @@ public final class PlacementSearch {
     return outputs == null ? INFEASIBLE : estimateCandidate(outputs, propagation);
   }
 
-  private Candidate estimateCandidate(List<QueryOutput> outputs, @Nullable Propagation propagation) {
+  private Candidate estimateCandidate(
+      List<QueryOutput> outputs, @Nullable Propagation propagation) {
     estimateCount++;
     double cost = Double.POSITIVE_INFINITY;
     try {

@@ -7,6 +7,7 @@ import io.lineal.planner.deferral.Placement.Kind;
 import io.lineal.planner.deferral.RowFlow.Carried;
 import io.lineal.planner.deferral.RowFlow.Step;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Filter;
@@ -73,7 +74,20 @@ final class Propagation {
       if (result.runPass()) {
         return !placement.isSparse() || result.edges.values().stream().anyMatch(Edge::restoresRows)
             ? result
-            : null;
+            : result.retryWithRepetition(placement);
+      }
+    }
+    return null;
+  }
+
+  /** An inner join with a list of keys can drop all default rows, yet keep most real ones. */
+  private @Nullable Propagation retryWithRepetition(Placement placement) {
+    for (JoinedInput input : flows.getJoinedInputs()) {
+      Join join = input.join();
+      if ((join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)
+          && context.broadcastsOtherInput(join, input.inputIndex())
+          && !getNodes(Kind.REPETITION).contains(join)) {
+        return propagate(context, placement.addChoice(new Placement.Choice(Kind.REPETITION, join)));
       }
     }
     return null;
@@ -82,7 +96,9 @@ final class Propagation {
   /** Returns the first operator that cannot take the default rows, or null. */
   static @Nullable LogicalNode findSparseObstacle(DeferralContext context) {
     Propagation result = new Propagation(context, new Placement(true, List.of()));
-    for (int pass = 0; pass < MAX_PASS_COUNT && result.obstacle == null && result.isFeasible; pass++) {
+    for (int pass = 0;
+        pass < MAX_PASS_COUNT && result.obstacle == null && result.isFeasible;
+        pass++) {
       if (result.runPass()) {
         break;
       }
@@ -134,7 +150,9 @@ final class Propagation {
   private boolean prefersRepetition(JoinedInput input) {
     // Without a match, the result of IN is still unknown.
     return !getNodes(Kind.MATCH).contains(input.join())
-        && (input.join().membership() != null || estimateMatchShare(input) > MAX_MATCH_SHARE);
+        && (input.join().membership() != null
+            || getNodes(Kind.REPETITION).contains(input.join())
+            || estimateMatchShare(input) > MAX_MATCH_SHARE);
   }
 
   /** Returns whether the properties are final. */

@@ -1,14 +1,14 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.planner.logical.EquiCondition;
-import io.lineal.planner.logical.Fallibility;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;

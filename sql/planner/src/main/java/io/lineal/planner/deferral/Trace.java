@@ -1,12 +1,12 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.planner.logical.LogicalNode.TopN;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
+import io.lineal.planner.logical.LogicalNode.TopN;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -44,7 +44,8 @@ record Trace(
 
   /** Returns the trace above {@code node}, or null if it passes none of this input's columns. */
   @Nullable Trace passOperator(LogicalNode node, int inputIndex, DeferralContext context) {
-    if (node instanceof TopN top && DeferralContext.hasFrequentKey(context.estimateSize(top.input()), top.partitionKeys())) {
+    if (node instanceof TopN top
+        && DeferralContext.hasFrequentKey(context.estimateSize(top.input()), top.partitionKeys())) {
       return null;
     }
     GroupRow groupRow =

@@ -115,7 +115,8 @@ record UnionSources(DeferralContext context, Predicate<LogicalNode> isSource) {
   private LogicalNode mergeSources(
       Union union, List<LogicalNode> sources, List<List<Origin>> commonColumns) {
     ColumnRegistry registry = context.registry();
-    // Each further column of the merged source has values from one source, and NULL from the others.
+    // Each further column of the merged source has values from one source, and NULL from the
+    // others.
     List<List<Origin>> layout = new ArrayList<>(commonColumns);
     for (LogicalNode source : sources) {
       for (ColumnReference column : source.getColumns()) {

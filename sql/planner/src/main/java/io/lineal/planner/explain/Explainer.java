@@ -21,7 +21,11 @@ public final class Explainer {
         Lists.concat(
             Lists.concat(
                 Lists.map(plan.stages(), Explainer::formatStage),
-                Lists.map(Lists.concat(Lists.map(plan.deferralNotes(), note -> "Columns: " + note), describeChecks(plan)), line -> line + "\n")),
+                Lists.map(
+                    Lists.concat(
+                        Lists.map(plan.deferralNotes(), note -> "Columns: " + note),
+                        describeChecks(plan)),
+                    line -> line + "\n")),
             Lists.map(
                 listCatalogChanges(plan), change -> "After the last commit: " + change + "\n")));
   }

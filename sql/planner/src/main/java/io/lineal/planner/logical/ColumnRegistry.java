@@ -90,6 +90,10 @@ public final class ColumnRegistry {
     return definitions.get(column.index()).position() != null;
   }
 
+  public boolean isRowKey(ColumnReference column) {
+    return getName(column).equals(ROW_KEY_NAME);
+  }
+
   public String getName(ColumnReference column) {
     return definitions.get(column.index()).name();
   }

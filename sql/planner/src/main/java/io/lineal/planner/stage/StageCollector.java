@@ -1,6 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.statistics.ColumnEstimate;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.ErrorSite;
 import io.lineal.core.error.LinealException;
@@ -16,6 +15,7 @@ import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.planner.logical.Lists;
+import io.lineal.planner.statistics.ColumnEstimate;
 import io.lineal.planner.statistics.Estimate;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -39,7 +39,8 @@ final class FilterEstimator {
   private static Estimate applyPredicate(Estimate input, Expression predicate) {
     // A negated flag, such as the result of NOT IN, usually excludes few rows too.
     if (!(predicate instanceof Call call)
-        || (call.function().equals("not") && call.arguments().getFirst() instanceof ColumnReference)) {
+        || (call.function().equals("not")
+            && call.arguments().getFirst() instanceof ColumnReference)) {
       return scaleRows(input, FLAG_SELECTIVITY);
     }
     Expression range = findBoundedRange(input, call);
@@ -57,7 +58,11 @@ final class FilterEstimator {
                   + getSelectivity(input, arguments.getLast()));
       // A filter that only some rows must pass, as above a lookup, has TRUE for the others.
       case "case" ->
-          scaleRows(input, arguments.size() == 3 && arguments.getLast().equals(Expressions.TRUE) ? getSelectivity(input, arguments.get(1)) : DEFAULT_SELECTIVITY);
+          scaleRows(
+              input,
+              arguments.size() == 3 && arguments.getLast().equals(Expressions.TRUE)
+                  ? getSelectivity(input, arguments.get(1))
+                  : DEFAULT_SELECTIVITY);
       case "not" ->
           scaleRows(
               input,

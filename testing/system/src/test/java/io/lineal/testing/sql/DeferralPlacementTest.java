@@ -35,7 +35,8 @@ class DeferralPlacementTest {
   static void createTables() throws SQLException, IOException {
     try (ReferenceDatabase database = new ReferenceDatabase()) {
       database.execute(PipelineQueryGenerator.TABLES);
-      database.execute("UPDATE clicks SET url = repeat(url, 3); UPDATE app_clicks SET url = repeat(url, 3)");
+      database.execute(
+          "UPDATE clicks SET url = repeat(url, 3); UPDATE app_clicks SET url = repeat(url, 3)");
       database.exportTables(directory, 3);
     }
     catalog =
@@ -63,7 +64,10 @@ class DeferralPlacementTest {
             .formatted(source, draw)
             .replace("SELECT u.*,", "SELECT u.id, u.visitor, u.ts, u.url, u.channel,");
 
-    assertThat(planNotes(sql, "exceptions")).singleElement().asString().contains("clicks defers", "url", SPARSE);
+    assertThat(planNotes(sql, "exceptions"))
+        .singleElement()
+        .asString()
+        .contains("clicks defers", "url", SPARSE);
   }
 
   @ParameterizedTest
@@ -101,7 +105,9 @@ class DeferralPlacementTest {
   }
 
   private static List<String> planNotes(String sql, String mode) {
-    return PlanRunner.planQuery(sql, catalog, Map.of("scan.late_materialization", mode)).deferralNotes().stream()
+    return PlanRunner.planQuery(sql, catalog, Map.of("scan.late_materialization", mode))
+        .deferralNotes()
+        .stream()
         .filter(note -> !note.startsWith("orders"))
         .toList();
   }

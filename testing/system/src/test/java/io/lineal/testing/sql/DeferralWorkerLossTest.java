@@ -89,7 +89,8 @@ class DeferralWorkerLossTest {
       List<Long> processIds = cluster.waitForWorkers();
       JobStatus atKill = waitForRandomStage(cluster.createClient().submitJob(request), random);
       if (!atKill.state().isTerminal()) {
-        List<Long> victims = processIds.subList(random.nextInt(processIds.size()), processIds.size());
+        List<Long> victims =
+            processIds.subList(random.nextInt(processIds.size()), processIds.size());
         victims.forEach(id -> ProcessHandle.of(id).ifPresent(ProcessHandle::destroyForcibly));
         killCount++;
       }

@@ -54,7 +54,8 @@ final class PipelineQueryGenerator {
   /** Returns a script that writes {@code first} and {@code second} from temporary views. */
   String generateScript() {
     // A join back makes later stages read the draws.
-    String first = generateResult(addView(generateJoinBack(addView(generateDraw(generateViews())))));
+    String first =
+        generateResult(addView(generateJoinBack(addView(generateDraw(generateViews())))));
     return "%s\nINSERT OVERWRITE first %s;\n%sINSERT OVERWRITE second %s;"
         .formatted(
             String.join("\n", formatViews("CREATE TEMPORARY VIEW %s AS %s;")),
@@ -162,7 +163,12 @@ final class PipelineQueryGenerator {
       case 13 -> generateGroups(from);
       case 14 -> generateJoin(from).replaceFirst("SELECT", "SELECT DISTINCT");
       case 12 ->
-          chooseText(selectColumns() + from, generateJoin(from)) + " UNION ALL " + selectColumns() + " FROM " + chooseText(chooseView(), "(" + generateSource() + ")") + " c";
+          chooseText(selectColumns() + from, generateJoin(from))
+              + " UNION ALL "
+              + selectColumns()
+              + " FROM "
+              + chooseText(chooseView(), "(" + generateSource() + ")")
+              + " c";
       default ->
           "%s%sLEFT ANTI JOIN hot h USING (visitor) UNION ALL %s%sLEFT SEMI JOIN hot h USING (visitor)"
               .formatted(selectColumns(), from, selectColumns("salt", generateRandomValue()), from);
@@ -203,7 +209,12 @@ final class PipelineQueryGenerator {
                     .formatted(chooseText(input, "r0", "clicks"), draw))
             + from,
         selectColumns("salt", "if(c.ts > 9, %s, 0)".formatted(draw)) + from,
-        selectColumns("salt", "if(c.ts > 6, %s, 0)".formatted(draw), "extra", "if(c.ts > 6, int(rand() > 2), %s)".formatted(generateDivision("c.code"))) + from,
+        selectColumns(
+                "salt",
+                "if(c.ts > 6, %s, 0)".formatted(draw),
+                "extra",
+                "if(c.ts > 6, int(rand() > 2), %s)".formatted(generateDivision("c.code")))
+            + from,
         selectColumns("salt", draw) + from);
   }
 
@@ -218,7 +229,11 @@ final class PipelineQueryGenerator {
                     "c.channel <=> d.channel",
                     "c.extra = d.weight",
                     "length(c.url) % 5 = d.channel"),
-                chooseText("", "", "AND d.weight > c.ts", "AND d.weight > " + generateDivision("c.code + d.channel")));
+                chooseText(
+                    "",
+                    "",
+                    "AND d.weight > c.ts",
+                    "AND d.weight > " + generateDivision("c.code + d.channel")));
     String orders =
         " orders o ON c.visitor = o.visitor "
             + chooseText("", "AND c.ts = o.ts", "AND c.ts < o.ts AND c.salt = 0");
