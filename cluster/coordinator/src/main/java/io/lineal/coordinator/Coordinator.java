@@ -76,6 +76,7 @@ public final class Coordinator implements AutoCloseable {
             new CoordinatorMetrics(),
             new RejectedEntries(),
             ConcurrentHashMap.newKeySet(),
+            config.standalone(),
             false,
             clock);
     try {

@@ -33,6 +33,7 @@ final class FaultyStore {
   private volatile ErrorCode failureCode = ErrorCode.STORE_UNAVAILABLE;
   private volatile Predicate<byte[]> isEntryRejected = _ -> false;
   private volatile Consumer<String> requestListener = _ -> {};
+  private volatile Consumer<String> writeListener = _ -> {};
   private volatile UnaryOperator<byte[]> contentMapper = content -> content;
   private volatile String shardedUriPart = "\0";
   private volatile long clockLagMillis;
@@ -57,6 +58,9 @@ final class FaultyStore {
                 requestListener.accept(String.valueOf(arguments[0]));
               }
               boolean write = WRITE_METHODS.contains(method.getName());
+              if (write) {
+                writeListener.accept(arguments[0].toString());
+              }
               boolean interrupted = false;
               if (write && blockedUris.test(arguments[0].toString())) {
                 blockedWriteCount.incrementAndGet();
@@ -149,6 +153,10 @@ final class FaultyStore {
   /** {@code listener} gets the URI of each request before the store does. */
   void setRequestListener(Consumer<String> listener) {
     requestListener = listener;
+  }
+
+  void setWriteListener(Consumer<String> listener) {
+    writeListener = listener;
   }
 
   /** Replaces {@code text} in each object that is read whole. */

@@ -1,5 +1,6 @@
 package io.lineal.scheduler;
 
+import io.lineal.scheduler.policy.RetentionPolicy;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.scheduler.api.Command;
@@ -170,6 +171,18 @@ public final class Scheduler {
 
   public List<JobSubmission> getRunningSubmissions() {
     return jobTable.getRunningJobs().stream().map(DurableJob::getSubmission).toList();
+  }
+
+  /** Returns the records that give up the nondeterministic checkpoints that a full store may lose. */
+  public List<LogRecord> createRevocations() {
+    return jobTable.getRunningJobs().stream()
+        .flatMap(job -> RetentionPolicy.createRevocations(job).stream())
+        .toList();
+  }
+
+  /** Returns the deletions that are safe once each later leader logs {@link #createRevocations}. */
+  public List<Command.DeleteCheckpoints> listRevokedDeletions() {
+    return getLeader().listRevokedDeletions();
   }
 
   public List<ClusterStatus.WorkerStatus> getWorkerStatuses() {

@@ -147,6 +147,55 @@ class BoundedStoreTest {
     assertThat(listDeletedCheckpoints(1)).isEqualTo(listSegments(1));
   }
 
+  private void refuseLogEntries(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      cluster.handleEvent(new Event.LogRefused(FULL));
+      cluster.advanceTime(1000);
+    }
+  }
+
+  @Test
+  void aRevocationCoversTheRandomCheckpointsOnceTheStoreHasStayedFull() {
+    copyAllStagesUntilTheWrite();
+    assertThat(cluster.getScheduler().createRevocations())
+        .map(record -> ((LogRecord.CheckpointChanged) record).segment())
+        .containsExactlyInAnyOrderElementsOf(listSegments(1));
+
+    refuseLogEntries(20);
+    assertThat(cluster.getScheduler().listRevokedDeletions()).isEmpty();
+
+    refuseLogEntries(20);
+    assertThat(cluster.getScheduler().listRevokedDeletions())
+        .flatMap(Command.DeleteCheckpoints::executionIds)
+        .containsExactlyInAnyOrderElementsOf(listSegments(1).stream().map(BatchId::executionId).toList());
+
+    cluster.advanceTime(11_000);
+    assertThat(cluster.getScheduler().listRevokedDeletions()).isEmpty();
+  }
+
+  @Test
+  void noRevocationCoversTheLastCopyOfANeededSegment() {
+    cluster.submitJob(createChain("auto"));
+    runUntilStage(2);
+    cluster.sendMessage(1, new WorkerMessage.Draining());
+
+    refuseLogEntries(40);
+
+    assertThat(listDeletedCheckpoints(1)).isNotEmpty().hasSizeLessThan(listSegments(1).size());
+    assertThat(cluster.getScheduler().listRevokedDeletions()).isEmpty();
+  }
+
+  @Test
+  void checkpointAlwaysHasNoRevocation() {
+    cluster.submitJob(createChain("always"));
+    runUntilStage(4);
+
+    refuseLogEntries(40);
+
+    assertThat(cluster.getScheduler().createRevocations()).isEmpty();
+    assertThat(cluster.getScheduler().listRevokedDeletions()).isEmpty();
+  }
+
   @Test
   void refusalsBesideSuccessfulWritesKeepTheRandomCopies() {
     copyAllStagesUntilTheWrite();

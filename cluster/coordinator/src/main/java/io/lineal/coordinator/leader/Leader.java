@@ -1,5 +1,6 @@
 package io.lineal.coordinator.leader;
 
+import io.lineal.coordinator.log.CheckpointRevocation;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.cleanup.CleanupExecutor;
@@ -96,7 +97,7 @@ public final class Leader implements AutoCloseable {
   private final ExecutorService historyExecutor;
 
   public Leader(
-      LeaderContext context, FencedLog log, ReservedRecord stopRecord, Scheduler scheduler) {
+      LeaderContext context, FencedLog log, ReservedRecord stopRecord, ReservedRecord revocationRecord, Scheduler scheduler) {
     this.clock = context.clock();
     activity = new TermActivity(clock);
     this.epoch = log.getEpoch();
@@ -119,9 +120,16 @@ public final class Leader implements AutoCloseable {
         new FullStoreRecovery(
             stopRecord,
             () -> runQuery((state, _) -> state.getRunningSubmissions()),
-            cleanupExecutor::cleanStoppedJob,
-            clock);
-    this.logWriter = new LogWriter(log, recovery, context, activity, events::postEvent);
+            cleanupExecutor::cleanStoppedJob, clock);
+    // The only worker of a standalone run is lost with its leader, so it takes no optional copies.
+    CheckpointRevocation revocation =
+        context.isStandalone()
+            ? null
+            : new CheckpointRevocation(
+                revocationRecord,
+                () -> runQuery((state, _) -> state.listRevokedDeletions()),
+                cleanupExecutor::startDeletion, clock);
+    this.logWriter = new LogWriter(log, recovery, revocation, context, activity, events::postEvent);
     this.splitManifests =
         new SplitListStore(
             context.store(),

@@ -73,8 +73,8 @@ public final class Standby {
     if (!log.takeOver(context.coordinatorId().getBytes(StandardCharsets.UTF_8))) {
       return null;
     }
-    ReservedRecord stopRecord =
-        new ReservedRecord(context.store(), context.layout().getLogDirectory(), log);
+    ReservedRecord stopRecord = createReservedRecord(ReservedRecord.Kind.STOP_JOBS);
+    ReservedRecord revocationRecord = createReservedRecord(ReservedRecord.Kind.REVOKE_CHECKPOINTS);
     for (LogRecord record : newPlans) {
       log.appendEntry(LogCodec.encodeRecords(List.of(record)));
       scheduler.replayRecord(record);
@@ -86,11 +86,19 @@ public final class Standby {
             : context
                 .rejectedEntries()
                 .createStopRequests(jobs.stream().map(JobSubmission::jobId).toList()));
+    List<LogRecord> revocations = scheduler.createRevocations();
+    if (!revocations.isEmpty() && revocationRecord.isInherited()) {
+      requests.addAll(0, revocations);
+    }
     if (!requests.isEmpty()) {
       log.appendEntry(LogCodec.encodeRecords(requests));
       requests.forEach(scheduler::replayRecord);
     }
-    return new Leader(context, log, stopRecord, scheduler);
+    return new Leader(context, log, stopRecord, revocationRecord, scheduler);
+  }
+
+  private ReservedRecord createReservedRecord(ReservedRecord.Kind kind) {
+    return new ReservedRecord(context.store(), context.layout().getLogDirectory(), log, kind);
   }
 
   private List<LogRecord> createStopRequestsOfUndoneJobs() {

@@ -21,22 +21,18 @@ import java.util.function.Supplier;
  * writer's thread. See journal/bugs/coordinator/output-fills-log-quota.md.
  */
 public final class FullStoreRecovery {
-  private static final Duration RENEWAL_RETRY_DELAY = Duration.ofMinutes(1);
-
-  private final CoordinatorClock clock;
   private final ReservedRecord stopRecord;
   private final Supplier<List<JobSubmission>> runningJobs;
   private final Consumer<EndedJob> cleaner;
-  private long nextRenewalNanos;
+  private final RecordRenewal renewal;
 
   public FullStoreRecovery(
       ReservedRecord stopRecord,
       Supplier<List<JobSubmission>> runningJobs,
       Consumer<EndedJob> cleaner,
       CoordinatorClock clock) {
-    this.clock = clock;
-    nextRenewalNanos = clock.readNanos();
     this.stopRecord = stopRecord;
+    this.renewal = new RecordRenewal(stopRecord, clock);
     this.runningJobs = runningJobs;
     this.cleaner = cleaner;
   }
@@ -55,14 +51,7 @@ public final class FullStoreRecovery {
 
   /** Called while the log has the end of every job that was passed to the cleaner. */
   void reserveRecord() {
-    if (stopRecord.needsRenewal() && clock.readNanos() - nextRenewalNanos >= 0) {
-      try {
-        stopRecord.renewRecord();
-      } catch (LinealException e) {
-        Threads.logFailure(e);
-        nextRenewalNanos = clock.readNanos() + RENEWAL_RETRY_DELAY.toNanos();
-      }
-    }
+    renewal.renewIfDue();
   }
 
   /**

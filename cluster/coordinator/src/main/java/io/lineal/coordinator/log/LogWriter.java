@@ -1,6 +1,7 @@
 package io.lineal.coordinator.log;
 
 import io.lineal.coordinator.common.CoordinatorClock;
+import org.jspecify.annotations.Nullable;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.coordinator.term.JobLogger;
@@ -67,6 +68,7 @@ public final class LogWriter {
   private final CoordinatorClock clock;
   private final FencedLog log;
   private final FullStoreRecovery recovery;
+  private final @Nullable CheckpointRevocation revocation;
   private final RejectedEntries rejectedEntries;
   private final CoordinatorMetrics metrics;
   private final TermActivity activity;
@@ -89,6 +91,7 @@ public final class LogWriter {
   public LogWriter(
       FencedLog log,
       FullStoreRecovery recovery,
+      @Nullable CheckpointRevocation revocation,
       LeaderContext context,
       TermActivity activity,
       Consumer<Event> eventSink) {
@@ -98,6 +101,7 @@ public final class LogWriter {
     this.activity = activity;
     this.log = log;
     this.recovery = recovery;
+    this.revocation = revocation;
     this.rejectedEntries = context.rejectedEntries();
     this.metrics = context.metrics();
     this.eventSink = eventSink;
@@ -167,6 +171,9 @@ public final class LogWriter {
       if (streamQueuedRecords().noneMatch(LogRecord.JobEnded.class::isInstance)) {
         recovery.reserveRecord();
       }
+      if (revocation != null && streamQueuedRecords().noneMatch(LogWriter::revokesCheckpoint)) {
+        revocation.reserveRecord();
+      }
       isWaiting = true;
       Work work = queue.poll(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
       isWaiting = false;
@@ -205,9 +212,13 @@ public final class LogWriter {
     try {
       retryDuringOutage(
           () -> log.appendEntry(payload),
-          outage ->
-              recovery.handleRefusal(
-                  Stream.concat(records.stream(), streamQueuedRecords()).toList(), outage));
+          outage -> {
+            if (revocation != null) {
+              revocation.handleRefusal();
+            }
+            return recovery.handleRefusal(
+                  Stream.concat(records.stream(), streamQueuedRecords()).toList(), outage);
+          });
     } catch (LinealException e) {
       if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
         rejectedEntries.recordRejection(records, LogCodec::measureRecords, e);
@@ -274,6 +285,10 @@ public final class LogWriter {
             }
           });
     }
+  }
+
+  private static boolean revokesCheckpoint(LogRecord record) {
+    return record instanceof LogRecord.CheckpointChanged changed && !changed.readable();
   }
 
   private Stream<LogRecord> streamQueuedRecords() {

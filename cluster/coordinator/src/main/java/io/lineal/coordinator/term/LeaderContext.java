@@ -22,6 +22,7 @@ public record LeaderContext(
     CoordinatorMetrics metrics,
     RejectedEntries rejectedEntries,
     Set<String> recoveredTransactionUris,
+    boolean isStandalone,
     boolean isAbandonedRun,
     CoordinatorClock clock) {
   public LeaderContext createForAbandonedRun(StateLayout runLayout) {
@@ -33,6 +34,7 @@ public record LeaderContext(
         metrics,
         rejectedEntries,
         recoveredTransactionUris,
+        isStandalone,
         true,
         clock);
   }
@@ -46,6 +48,7 @@ public record LeaderContext(
         metrics,
         rejectedEntries,
         recoveredTransactionUris,
+        isStandalone,
         isAbandonedRun,
         clock);
   }

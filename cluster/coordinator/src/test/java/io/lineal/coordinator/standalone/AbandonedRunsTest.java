@@ -45,6 +45,7 @@ class AbandonedRunsTest {
             new CoordinatorMetrics(),
             new RejectedEntries(),
             new HashSet<>(),
+            true,
             false,
             CoordinatorClock.SYSTEM);
     abandonedRuns = new AbandonedRuns(context, ownRun, new KeyedRuns(ownRun));

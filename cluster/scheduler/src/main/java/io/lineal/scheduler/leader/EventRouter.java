@@ -439,6 +439,10 @@ public final class EventRouter {
     return lifecycle.isEnding(jobId);
   }
 
+  public List<Command.DeleteCheckpoints> listRevokedDeletions() {
+    return deletions.listRevokedDeletions();
+  }
+
   public long getEndedJobBytes() {
     return retention.getRetainedBytes();
   }

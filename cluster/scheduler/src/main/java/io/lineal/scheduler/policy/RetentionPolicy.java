@@ -1,5 +1,9 @@
 package io.lineal.scheduler.policy;
 
+import io.lineal.core.settings.RecoverySettings;
+import io.lineal.scheduler.api.LogRecord;
+import io.lineal.scheduler.state.Segment;
+import java.util.List;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.StageGraph;
 import io.lineal.scheduler.state.StageState;
@@ -47,6 +51,35 @@ public final class RetentionPolicy {
       }
     }
     return result;
+  }
+
+  /**
+   * Returns whether a store that stays full may lose the checkpoints of a nondeterministic stage.
+   * The excepted settings promise that no loss of workers causes a rollback.
+   */
+  public static boolean hasRevocableCheckpoints(DurableJob job, StageState stage) {
+    return !stage.isDeterministic()
+        && hasOptionalCheckpoints(job, stage)
+        && job.getSetting(RecoverySettings.CHECKPOINT_TARGET) != RecoverySettings.CheckpointTarget.STORE
+        && job.getSetting(RecoverySettings.ROLLBACK_LIMIT) != 0;
+  }
+
+  public static boolean hasOptionalCheckpoints(DurableJob job, StageState stage) {
+    return stage.isShuffle()
+        && job.getSetting(RecoverySettings.CHECKPOINT) == RecoverySettings.CheckpointMode.AUTO
+        && !job.getGraph().isSharedAcrossCommits(stage.getId());
+  }
+
+  /** Returns a record for each revocable checkpoint, after which it no longer counts as a copy. */
+  public static List<LogRecord> createRevocations(DurableJob job) {
+    return job.findStopRequest() != null
+        ? List.of()
+        : job.getStages().stream()
+            .filter(stage -> stage.findAttempt() != null && hasRevocableCheckpoints(job, stage))
+            .flatMap(stage -> stage.getAttempt().getSegments().stream())
+            .filter(Segment::checkpointed)
+            .<LogRecord>map(segment -> new LogRecord.CheckpointChanged(job.getId(), segment.id(), false))
+            .toList();
   }
 
   private static boolean isFinished(StageState output) {

@@ -1,5 +1,6 @@
 package io.lineal.scheduler.replicas;
 
+import io.lineal.scheduler.policy.RetentionPolicy;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.settings.RecoverySettings;
@@ -33,7 +34,7 @@ public final class CheckpointDeletions {
   private static final int FULL_STORE_LEASE_COUNT = 3;
 
   /** A period in which the store has refused writes without a pause of several leases. */
-  private record FullPeriod(long startMillis, long lastReviewMillis) {}
+  private record FullPeriod(long startMillis, long lastReviewMillis, boolean includesNondeterministic) {}
 
   private final SchedulerConfig config;
   private final Outbox outbox;
@@ -101,7 +102,8 @@ public final class CheckpointDeletions {
     }
     boolean isNew = previous == null || nowMillis - previous.lastReviewMillis() > timeoutMillis;
     long startMillis = isNew ? nowMillis : Objects.requireNonNull(previous).startMillis();
-    fullPeriod = new FullPeriod(startMillis, nowMillis);
+    boolean includesNondeterministic = nowMillis - Math.max(startMillis, lastWriteMillis) >= timeoutMillis;
+    fullPeriod = new FullPeriod(startMillis, nowMillis, includesNondeterministic);
     for (JobRuntime job : jobs.getJobs()) {
       job.setLastError("a write was refused: " + message);
       if (isNew) {
@@ -109,7 +111,7 @@ public final class CheckpointDeletions {
       }
       // A new leader knows neither the holders nor the needs yet.
       if (!job.isAwaitingRegistrations()) {
-        freeSpace(job, nowMillis - Math.max(startMillis, lastWriteMillis) >= timeoutMillis);
+        freeSpace(job, includesNondeterministic);
       }
     }
   }
@@ -143,15 +145,38 @@ public final class CheckpointDeletions {
     deleteWhenDurable(job, otherSegments);
   }
 
-  /** The excepted settings promise that no loss of workers causes a rollback. */
   private static boolean mayAbandon(StageRuntime run, boolean includesNondeterministic) {
-    return run.stage.isShuffle()
-        && run.job.checkpointMode == RecoverySettings.CheckpointMode.AUTO
-        && !run.isSharedAcrossCommits()
-        && (run.stage.isDeterministic()
-            || (includesNondeterministic
-                && run.job.checkpointTarget != RecoverySettings.CheckpointTarget.STORE
-                && run.job.state.getSetting(RecoverySettings.ROLLBACK_LIMIT) != 0));
+    return run.stage.isDeterministic()
+        ? RetentionPolicy.hasOptionalCheckpoints(run.job.state, run.stage)
+        : includesNondeterministic && RetentionPolicy.hasRevocableCheckpoints(run.job.state, run.stage);
+  }
+
+  /**
+   * Returns the deletions that a revocation of all revocable checkpoints would justify. There are
+   * none before the store has stayed full, or while one such checkpoint is kept as a last copy.
+   */
+  public List<Command.DeleteCheckpoints> listRevokedDeletions() {
+    if (fullPeriod == null
+        || !fullPeriod.includesNondeterministic()
+        || timers.getNowMillis() - fullPeriod.lastReviewMillis() > config.lossTimeoutMillis()) {
+      return List.of();
+    }
+    List<Command.DeleteCheckpoints> commands = new ArrayList<>();
+    for (JobRuntime job : jobs.getJobs()) {
+      if (!RetentionPolicy.createRevocations(job.state).isEmpty()) {
+        return List.of();
+      }
+      List<ExecutionId> ids =
+          job.getRuns().stream()
+              .filter(run -> RetentionPolicy.hasRevocableCheckpoints(job.state, run.stage))
+              .flatMap(run -> run.replication.deletedCheckpoints.stream())
+              .map(BatchId::executionId)
+              .toList();
+      if (!ids.isEmpty() && job.state.findStopRequest() == null) {
+        commands.add(new Command.DeleteCheckpoints(job.state.getSubmission(), ids));
+      }
+    }
+    return commands;
   }
 
   private void abandonCopies(StageRuntime run) {

@@ -15,6 +15,17 @@ import org.jspecify.annotations.Nullable;
  * <p>An instance serves one term, on the thread that uses the log.
  */
 public final class ReservedRecord {
+  public enum Kind {
+    STOP_JOBS("reserved-v1"),
+    REVOKE_CHECKPOINTS("reserved-checkpoints-v1");
+
+    private final String directoryName;
+
+    Kind(String directoryName) {
+      this.directoryName = directoryName;
+    }
+  }
+
   private static final String RECORD_SUFFIX = ".record";
   private static final String GUARD_SUFFIX = ".guard";
 
@@ -29,10 +40,10 @@ public final class ReservedRecord {
   private boolean mayBeAppended;
 
   /** {@code log} must have taken over. */
-  public ReservedRecord(Store store, String logUri, FencedLog log) {
+  public ReservedRecord(Store store, String logUri, FencedLog log, Kind kind) {
     this.store = store;
     this.log = log;
-    directoryUri = Uris.resolveUri(logUri, "reserved-v1");
+    directoryUri = Uris.resolveUri(logUri, kind.directoryName);
     termPrefix = Uris.resolveUri(directoryUri, FencedLog.formatNumber(log.getEpoch()));
   }
 

@@ -84,6 +84,6 @@ class ReservedRecordTest {
     FencedLog log = new FencedLog(leaderStore, LOG_URI, UUID.randomUUID().toString());
     log.readUpdate();
     assertThat(log.takeOver(new byte[0])).isTrue();
-    return new ReservedRecord(leaderStore, LOG_URI, log);
+    return new ReservedRecord(leaderStore, LOG_URI, log, ReservedRecord.Kind.STOP_JOBS);
   }
 }
