@@ -62,4 +62,5 @@ Slowdowns in the timed model, before and after. The savings were measured togeth
 | Random stages, rollbacks, fingerprints, several commits, failovers, drains, partitions | `RandomScheduleTest`, with and without a capacity |
 | A restored or copied log, and so a backup | `ScenarioTest`. A missing checkpoint counts as damaged, and a copy's leader deletes none while the original runs |
 | The order of deletions, the last copy, exclusions and the error | `BoundedStoreTest` |
-| The real commit and log | `CheckpointDirectoryTest` |
+| The real commit and log | `CheckpointDirectoryTest`, `CheckpointRevocationTest` |
+| Lookups | `RemoteInputTest` |

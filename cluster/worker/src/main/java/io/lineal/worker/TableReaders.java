@@ -63,8 +63,13 @@ final class TableReaders implements AutoCloseable {
   private final LookupPrefetcher prefetcher;
   private final Set<String> cachedLocations = ConcurrentHashMap.newKeySet();
 
-  /** By cached location, the stages that look it up and have not finished on this worker. */
+  /** By cached location, the stages that look it up. */
   private final Map<String, Set<Integer>> lookupStageIds = new HashMap<>();
+
+  private final Set<Integer> finishedStageIds = new HashSet<>();
+
+  /** A location is no prefix of its files if it is a glob, or its table has a data directory. */
+  private final Map<String, Set<String>> urisByLocation = new ConcurrentHashMap<>();
 
   /**
    * The scans whose ranges are kept, because a lookup in a later stage reads one of their columns.
@@ -130,13 +135,12 @@ final class TableReaders implements AutoCloseable {
 
   /** Frees the ranges of the tables whose last lookup has ended. A repair reads the store. */
   void recordFinishedStage(int stageId) {
+    finishedStageIds.add(stageId);
     lookupStageIds.forEach(
         (location, stageIds) -> {
-          if (stageIds.remove(stageId) && stageIds.isEmpty()) {
-            Thread.ofPlatform()
-                .name("input-cache")
-                .daemon()
-                .start(() -> cache.discardObjects(location + "/"));
+          Set<String> uris = urisByLocation.get(location);
+          if (uris != null && stageIds.contains(stageId) && finishedStageIds.containsAll(stageIds)) {
+            Thread.ofPlatform().name("input-cache").daemon().start(() -> cache.discardObjects(uris));
           }
         });
   }
@@ -151,7 +155,12 @@ final class TableReaders implements AutoCloseable {
     if (!cachedLocations.contains(scan.location())) {
       return store;
     }
-    return rereadScans.contains(new ScannedColumns(scan)) ? keepingReader : lookupReader;
+    RangeReader reader = rereadScans.contains(new ScannedColumns(scan)) ? keepingReader : lookupReader;
+    Set<String> uris = urisByLocation.computeIfAbsent(scan.location(), _ -> ConcurrentHashMap.newKeySet());
+    return (uri, expectedVersion, offset, target) -> {
+      uris.add(uri);
+      reader.readRange(uri, expectedVersion, offset, target);
+    };
   }
 
   private static boolean isFirstScan(TableScan scan) {

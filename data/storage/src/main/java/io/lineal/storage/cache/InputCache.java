@@ -8,6 +8,7 @@ import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -111,9 +112,9 @@ public final class InputCache implements AutoCloseable {
     deleteFiles(index.removeBytes(-disk.getSpareBytes()));
   }
 
-  /** Deletes the ranges of the objects whose URIs start with {@code uriPrefix}. */
-  public void discardObjects(String uriPrefix) {
-    deleteFiles(index.removeObjects(uriPrefix));
+  /** Deletes the ranges of these objects. */
+  public void discardObjects(Set<String> uris) {
+    deleteFiles(index.removeObjects(uris));
   }
 
   /** Deletes all files. Later reads go to the store. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -81,10 +82,10 @@ final class RangeIndex {
     return removed;
   }
 
-  synchronized List<CachedRange> removeObjects(String uriPrefix) {
+  synchronized List<CachedRange> removeObjects(Set<String> uris) {
     List<CachedRange> removed = new ArrayList<>();
     for (ObjectKey key : List.copyOf(objects.keySet())) {
-      if (key.uri().startsWith(uriPrefix)) {
+      if (uris.contains(key.uri())) {
         removed.addAll(Objects.requireNonNull(objects.remove(key)).values());
       }
     }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -94,7 +95,7 @@ class InputCacheTest {
     scanObject(cache::readAndKeepRange, "clicks2/a");
     storeBytes.set(0);
 
-    cache.discardObjects("clicks/");
+    cache.discardObjects(Set.of("clicks/a"));
 
     assertThat(listFiles()).hasSize(RANGE_COUNT);
     scanObject(cache::readRange, "clicks2/a");

@@ -2,6 +2,9 @@ package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -115,6 +118,40 @@ class RemoteInputTest {
             .finalStatus();
 
     assertCorrectOutput(status);
+  }
+
+  /** The statement after the commit keeps the job running until it is cancelled. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/*.parquet"})
+  void cacheIsFreedAfterTheLastLookup(String pathSuffix) throws Exception {
+    JobService client = cluster.createClient();
+    cluster.waitForWorkers();
+    // The cleanup of the cancelled job would race with the deletion of the test's own directory.
+    warehouse = Files.createTempDirectory(directory, "warehouse");
+    JobRequest main = createRequest("always");
+    Map<String, String> tables = new HashMap<>(main.tables());
+    tables.replaceAll((_, uri) -> uri + pathSuffix);
+    String sql = main.sql() + "COMMIT; CREATE TABLE endless AS SELECT MAX(HASH(id)) AS h FROM range(1000000000000000)";
+    JobStatus status = client.submitJob(new JobRequest(sql, tables, main.warehouse()).withSettings(main.settings()));
+    try {
+      boolean hadCacheFiles = false;
+      while (status.outputs().isEmpty() && !status.state().isTerminal()) {
+        hadCacheFiles |= !listCacheFiles().isEmpty();
+        status = client.waitForJob(status.jobId(), Duration.ofMillis(5));
+      }
+      assertThat(hadCacheFiles).isTrue();
+
+      for (int poll = 0; poll < 1500 && !listCacheFiles().isEmpty(); poll++) {
+        Thread.sleep(20);
+      }
+
+      assertThat(listCacheFiles()).isEmpty();
+      assertThat(client.waitForJob(status.jobId(), Duration.ZERO).state()).isEqualTo(JobState.RUNNING);
+      assertThat(data.checkOutput(warehouse).getCheckedOutput()).contains("output matches the reference");
+    } finally {
+      client.cancelJob(status.jobId());
+      client.followJob(status.jobId(), Duration.ofSeconds(1), _ -> {});
+    }
   }
 
   private long measureReadBytes(String lateMaterialization) throws Exception {
