@@ -4,6 +4,7 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.plan.Determinism;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
@@ -28,11 +29,11 @@ class DamagedCheckpointTest {
 
   /**
    * Runs a chain of three stages up to the last one, so the first one's files are freed. It keeps
-   * its checkpoints, because it is random.
+   * its checkpoints only if it is random.
    */
-  private void completeTwoStages() {
+  private void completeTwoStages(Determinism firstDeterminism) {
     StageGraphBuilder plan = new StageGraphBuilder(24).setSetting("checkpoint", "always");
-    plan.addStage(RANDOM);
+    plan.addStage(firstDeterminism);
     plan.addStage(DETERMINISTIC, 1);
     plan.addStage(DETERMINISTIC, 2).writeTable("output", 0);
     cluster.submitJob(plan);
@@ -72,7 +73,7 @@ class DamagedCheckpointTest {
 
   /** Loses checkpoints of stage 2, and lets their repair fail on a freed segment of stage 1. */
   private Assignment failRepairOnCheckpoint() {
-    completeTwoStages();
+    completeTwoStages(RANDOM);
     cluster.killWorker(1);
     answerRestores(WorkerMessage.CheckpointDamaged::new);
     cluster.advanceTime(250);
@@ -100,8 +101,24 @@ class DamagedCheckpointTest {
   }
 
   @Test
+  void aRepairRecomputesADeterministicStageWhoseCheckpointsWereDeleted() {
+    completeTwoStages(DETERMINISTIC);
+    cluster.advanceTime(2000);
+    assertThat(listCheckpoints(false)).anyMatch(id -> id.stage().stageId() == 1);
+    cluster.killWorker(1);
+    answerRestores(WorkerMessage.CheckpointDamaged::new);
+    cluster.advanceTime(250);
+    assertThat(cluster.findAssignment(next -> next.getStageId() == 1)).isPresent();
+
+    cluster.completeBatches(_ -> true);
+
+    assertThat(cluster.getCommands(Command.RunTransaction.class)).isNotEmpty();
+    assertThat(cluster.getRecords(LogRecord.RolledBack.class)).isEmpty();
+  }
+
+  @Test
   void aQuorumOfRestoresDropsACheckpointWithoutAFailedBatch() {
-    completeTwoStages();
+    completeTwoStages(RANDOM);
     cluster.killWorker(1);
     List<BatchId> lost = listRestores().stream().map(Restore::segment).toList();
 

@@ -96,8 +96,11 @@ public final class InvariantChecker {
         && !job.reclassifiedStageIds.contains(stageId);
   }
 
-  /** Only a checkpoint that can be recomputed may be deleted while the durable log lists it. */
-  public void checkCheckpointDeletion(BatchId segment) {
+  /**
+   * Only a checkpoint that can be recomputed may be deleted while the durable log lists it, and only
+   * after the store has refused a write.
+   */
+  public void checkCheckpointDeletion(BatchId segment, boolean hasStoreBeenFull) {
     LogModel.Job job = durable.findJob(segment.stage().jobId());
     LogModel.Attempt attempt = durable.findAttempt(segment.stage());
     Violation.checkThat(
@@ -105,7 +108,7 @@ public final class InvariantChecker {
             || attempt == null
             || attempt.rolledBack
             || !attempt.checkpoints.contains(segment)
-            || isDeterministic(job, segment.stage().stageId()),
+            || (hasStoreBeenFull && isDeterministic(job, segment.stage().stageId())),
         "Invariant 7: deleted the checkpoint of %s, which the durable log lists",
         segment);
   }

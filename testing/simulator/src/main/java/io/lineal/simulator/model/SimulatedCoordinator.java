@@ -352,7 +352,7 @@ public final class SimulatedCoordinator {
   }
 
   private void checkDeletedCheckpoint(BatchId id) {
-    checker.checkCheckpointDeletion(id);
+    checker.checkCheckpointDeletion(id, world.capacity.hasRefusedWrite());
     Violation.checkThat(
         !checker.isNeeded(id)
             || world.destroyedSegments.contains(id)

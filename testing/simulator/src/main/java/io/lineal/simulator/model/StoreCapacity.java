@@ -12,6 +12,7 @@ public final class StoreCapacity {
   private final World world;
   private int maxTaskCount = Integer.MAX_VALUE;
   private boolean includesLog;
+  private boolean hasRefusedWrite;
 
   StoreCapacity(World world) {
     this.world = world;
@@ -26,9 +27,14 @@ public final class StoreCapacity {
     boolean isFull =
         maxTaskCount < Integer.MAX_VALUE && world.warehouse.countCheckpointTasks() >= maxTaskCount;
     if (isFull) {
+      hasRefusedWrite = true;
       world.countEvent(Counter.FULL_STORE);
     }
     return isFull;
+  }
+
+  boolean hasRefusedWrite() {
+    return hasRefusedWrite;
   }
 
   boolean refusesLogEntry() {
