@@ -49,7 +49,9 @@ class CheckpointRevocationTest {
           });
       cluster.startWorker(store, leader);
     }
-    TestCluster.waitUntil("both workers have registered", () -> leader.getJobService().getClusterStatus().workers().size() == 2);
+    TestCluster.waitUntil(
+        "both workers have registered",
+        () -> leader.getJobService().getClusterStatus().workers().size() == 2);
   }
 
   @AfterEach
@@ -66,7 +68,8 @@ class CheckpointRevocationTest {
 
     assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(status.timeline()).anyMatch(event -> event.kind().equals("STORE_FULL"));
-    assertThat(TestCluster.queryRows(service, "SELECT SUM(n) FROM t")).containsExactly(List.of(ROW_COUNT));
+    assertThat(TestCluster.queryRows(service, "SELECT SUM(n) FROM t"))
+        .containsExactly(List.of(ROW_COUNT));
   }
 
   @Test
@@ -77,7 +80,9 @@ class CheckpointRevocationTest {
     assertThat(hasCheckpoints()).isTrue();
     TestCluster.waitUntil("the checkpoints are deleted", () -> !hasCheckpoints());
     leader.close();
-    assertThat(readCheckpointChanges()).isNotEmpty().allMatch(LogRecord.CheckpointChanged::readable);
+    assertThat(readCheckpointChanges())
+        .isNotEmpty()
+        .allMatch(LogRecord.CheckpointChanged::readable);
 
     cluster.startLeader(cluster.createStore());
 
@@ -85,7 +90,10 @@ class CheckpointRevocationTest {
     assertThat(changes.stream().filter(change -> !change.readable()))
         .map(LogRecord.CheckpointChanged::segment)
         .containsExactlyInAnyOrderElementsOf(
-            changes.stream().filter(LogRecord.CheckpointChanged::readable).map(LogRecord.CheckpointChanged::segment).toList());
+            changes.stream()
+                .filter(LogRecord.CheckpointChanged::readable)
+                .map(LogRecord.CheckpointChanged::segment)
+                .toList());
   }
 
   /** Takes effect once the last stage writes. */
@@ -93,7 +101,8 @@ class CheckpointRevocationTest {
     leaderStore.setWriteListener(
         uri -> {
           if (hasOutput && uri.contains("/log/entries/") && isFull.getAsBoolean()) {
-            throw new LinealException(ErrorCode.STORE_UNAVAILABLE, FullStoreErrors.formatMessage(uri));
+            throw new LinealException(
+                ErrorCode.STORE_UNAVAILABLE, FullStoreErrors.formatMessage(uri));
           }
         });
   }

@@ -1,6 +1,5 @@
 package io.lineal.scheduler;
 
-import io.lineal.scheduler.policy.RetentionPolicy;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.scheduler.api.Command;
@@ -10,6 +9,7 @@ import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.leader.EventRouter;
+import io.lineal.scheduler.policy.RetentionPolicy;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.scheduler.state.JobTable;
 import io.lineal.scheduler.status.JobStatusFactory;
@@ -173,7 +173,9 @@ public final class Scheduler {
     return jobTable.getRunningJobs().stream().map(DurableJob::getSubmission).toList();
   }
 
-  /** Returns the records that give up the nondeterministic checkpoints that a full store may lose. */
+  /**
+   * Returns the records that give up the nondeterministic checkpoints that a full store may lose.
+   */
   public List<LogRecord> createRevocations() {
     return jobTable.getRunningJobs().stream()
         .flatMap(job -> RetentionPolicy.createRevocations(job).stream())

@@ -139,8 +139,13 @@ final class TableReaders implements AutoCloseable {
     lookupStageIds.forEach(
         (location, stageIds) -> {
           Set<String> uris = urisByLocation.get(location);
-          if (uris != null && stageIds.contains(stageId) && finishedStageIds.containsAll(stageIds)) {
-            Thread.ofPlatform().name("input-cache").daemon().start(() -> cache.discardObjects(uris));
+          if (uris != null
+              && stageIds.contains(stageId)
+              && finishedStageIds.containsAll(stageIds)) {
+            Thread.ofPlatform()
+                .name("input-cache")
+                .daemon()
+                .start(() -> cache.discardObjects(uris));
           }
         });
   }
@@ -155,8 +160,10 @@ final class TableReaders implements AutoCloseable {
     if (!cachedLocations.contains(scan.location())) {
       return store;
     }
-    RangeReader reader = rereadScans.contains(new ScannedColumns(scan)) ? keepingReader : lookupReader;
-    Set<String> uris = urisByLocation.computeIfAbsent(scan.location(), _ -> ConcurrentHashMap.newKeySet());
+    RangeReader reader =
+        rereadScans.contains(new ScannedColumns(scan)) ? keepingReader : lookupReader;
+    Set<String> uris =
+        urisByLocation.computeIfAbsent(scan.location(), _ -> ConcurrentHashMap.newKeySet());
     return (uri, expectedVersion, offset, target) -> {
       uris.add(uri);
       reader.readRange(uri, expectedVersion, offset, target);

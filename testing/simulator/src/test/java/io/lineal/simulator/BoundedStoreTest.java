@@ -167,7 +167,8 @@ class BoundedStoreTest {
     refuseLogEntries(20);
     assertThat(cluster.getScheduler().listRevokedDeletions())
         .flatMap(Command.DeleteCheckpoints::executionIds)
-        .containsExactlyInAnyOrderElementsOf(listSegments(1).stream().map(BatchId::executionId).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            listSegments(1).stream().map(BatchId::executionId).toList());
 
     cluster.advanceTime(11_000);
     assertThat(cluster.getScheduler().listRevokedDeletions()).isEmpty();

@@ -4,11 +4,11 @@ import static io.lineal.core.plan.Determinism.DETERMINISTIC;
 import static io.lineal.core.plan.Determinism.RANDOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.core.plan.Determinism;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.message.WorkerMessage;
+import io.lineal.core.plan.Determinism;
 import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.LogRecord;
 import io.lineal.simulator.ManualCluster.Assignment;

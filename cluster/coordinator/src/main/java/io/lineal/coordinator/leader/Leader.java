@@ -1,6 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.coordinator.log.CheckpointRevocation;
 import io.lineal.client.ClusterStatus;
 import io.lineal.client.JobStatus;
 import io.lineal.coordinator.cleanup.CleanupExecutor;
@@ -13,6 +12,7 @@ import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.common.Futures;
 import io.lineal.coordinator.history.JobHistory;
 import io.lineal.coordinator.history.JobRecord;
+import io.lineal.coordinator.log.CheckpointRevocation;
 import io.lineal.coordinator.log.FullStoreRecovery;
 import io.lineal.coordinator.log.JobAdmission;
 import io.lineal.coordinator.log.LogWriter;
@@ -97,7 +97,11 @@ public final class Leader implements AutoCloseable {
   private final ExecutorService historyExecutor;
 
   public Leader(
-      LeaderContext context, FencedLog log, ReservedRecord stopRecord, ReservedRecord revocationRecord, Scheduler scheduler) {
+      LeaderContext context,
+      FencedLog log,
+      ReservedRecord stopRecord,
+      ReservedRecord revocationRecord,
+      Scheduler scheduler) {
     this.clock = context.clock();
     activity = new TermActivity(clock);
     this.epoch = log.getEpoch();
@@ -120,7 +124,8 @@ public final class Leader implements AutoCloseable {
         new FullStoreRecovery(
             stopRecord,
             () -> runQuery((state, _) -> state.getRunningSubmissions()),
-            cleanupExecutor::cleanStoppedJob, clock);
+            cleanupExecutor::cleanStoppedJob,
+            clock);
     // The only worker of a standalone run is lost with its leader, so it takes no optional copies.
     CheckpointRevocation revocation =
         context.isStandalone()
@@ -128,7 +133,8 @@ public final class Leader implements AutoCloseable {
             : new CheckpointRevocation(
                 revocationRecord,
                 () -> runQuery((state, _) -> state.listRevokedDeletions()),
-                cleanupExecutor::startDeletion, clock);
+                cleanupExecutor::startDeletion,
+                clock);
     this.logWriter = new LogWriter(log, recovery, revocation, context, activity, events::postEvent);
     this.splitManifests =
         new SplitListStore(

@@ -28,7 +28,8 @@ public final class CheckpointRevocation {
   public CheckpointRevocation(
       ReservedRecord record,
       Supplier<List<Command.DeleteCheckpoints>> deletions,
-      Consumer<Command.DeleteCheckpoints> deleter, CoordinatorClock clock) {
+      Consumer<Command.DeleteCheckpoints> deleter,
+      CoordinatorClock clock) {
     this.record = record;
     this.renewal = new RecordRenewal(record, clock);
     this.deletions = deletions;

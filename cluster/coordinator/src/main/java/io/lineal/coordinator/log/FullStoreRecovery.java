@@ -2,7 +2,6 @@ package io.lineal.coordinator.log;
 
 import io.lineal.client.JobState;
 import io.lineal.coordinator.common.CoordinatorClock;
-import io.lineal.coordinator.common.Threads;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.settings.RecoverySettings;

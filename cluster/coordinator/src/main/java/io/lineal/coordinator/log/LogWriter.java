@@ -1,7 +1,6 @@
 package io.lineal.coordinator.log;
 
 import io.lineal.coordinator.common.CoordinatorClock;
-import org.jspecify.annotations.Nullable;
 import io.lineal.coordinator.common.Threads;
 import io.lineal.coordinator.metrics.CoordinatorMetrics;
 import io.lineal.coordinator.term.JobLogger;
@@ -27,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Appends records with group commit: each entry holds all that arrived during the last write. */
 public final class LogWriter {
@@ -217,7 +217,7 @@ public final class LogWriter {
               revocation.handleRefusal();
             }
             return recovery.handleRefusal(
-                  Stream.concat(records.stream(), streamQueuedRecords()).toList(), outage);
+                Stream.concat(records.stream(), streamQueuedRecords()).toList(), outage);
           });
     } catch (LinealException e) {
       if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {

@@ -190,6 +190,7 @@ public final class LocalJobService implements SessionJobService {
       Consumer<String> failureListener) {
     if (warehouse == null
         || (refusal.getCode() != ErrorCode.TABLE_NOT_FOUND
+            && refusal.getCode() != ErrorCode.TRANSACTION_BLOCKED
             && refusal.getCode() != ErrorCode.STORE_UNAVAILABLE)) {
       return refusal;
     }

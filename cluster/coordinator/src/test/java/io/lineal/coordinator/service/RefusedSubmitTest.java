@@ -12,16 +12,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RefusedSubmitTest {
-  @Test
-  void reportsARefusalOnlyIfItsWarehouseIsUnmounted(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"TABLE_NOT_FOUND", "TRANSACTION_BLOCKED"})
+  void reportsARefusalOnlyIfItsWarehouseIsUnmounted(ErrorCode code, @TempDir Path directory)
+      throws IOException {
     Path mountTable = Files.writeString(directory.resolve("mountinfo"), "2 1 0:2 / /volume rw");
     List<String> failedUris = new ArrayList<>();
     VolumeGuard guard = new VolumeGuard(Stores.create(), mountTable);
-    LinealException refusal = new LinealException(ErrorCode.TABLE_NOT_FOUND, "No table t");
+    LinealException refusal = new LinealException(code, "An object is missing");
     Function<String, LinealException> explain =
         warehouse -> LocalJobService.explainRefusal(refusal, warehouse, guard, failedUris::add);
     assertThat(explain.apply("/volume/warehouse")).isSameAs(refusal);

@@ -2,12 +2,12 @@ package io.lineal.scheduler.policy;
 
 import io.lineal.core.settings.RecoverySettings;
 import io.lineal.scheduler.api.LogRecord;
-import io.lineal.scheduler.state.Segment;
-import java.util.List;
 import io.lineal.scheduler.state.DurableJob;
+import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.state.StageGraph;
 import io.lineal.scheduler.state.StageState;
 import java.util.BitSet;
+import java.util.List;
 
 /** Decides which segments and checkpoints are deleted before the end of their job. */
 public final class RetentionPolicy {
@@ -60,7 +60,8 @@ public final class RetentionPolicy {
   public static boolean hasRevocableCheckpoints(DurableJob job, StageState stage) {
     return !stage.isDeterministic()
         && hasOptionalCheckpoints(job, stage)
-        && job.getSetting(RecoverySettings.CHECKPOINT_TARGET) != RecoverySettings.CheckpointTarget.STORE
+        && job.getSetting(RecoverySettings.CHECKPOINT_TARGET)
+            != RecoverySettings.CheckpointTarget.STORE
         && job.getSetting(RecoverySettings.ROLLBACK_LIMIT) != 0;
   }
 
@@ -78,7 +79,8 @@ public final class RetentionPolicy {
             .filter(stage -> stage.findAttempt() != null && hasRevocableCheckpoints(job, stage))
             .flatMap(stage -> stage.getAttempt().getSegments().stream())
             .filter(Segment::checkpointed)
-            .<LogRecord>map(segment -> new LogRecord.CheckpointChanged(job.getId(), segment.id(), false))
+            .<LogRecord>map(
+                segment -> new LogRecord.CheckpointChanged(job.getId(), segment.id(), false))
             .toList();
   }
 

@@ -1,6 +1,5 @@
 package io.lineal.scheduler.replicas;
 
-import io.lineal.scheduler.policy.RetentionPolicy;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.settings.RecoverySettings;
@@ -13,6 +12,7 @@ import io.lineal.scheduler.jobs.JobRuntime;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRuntime;
 import io.lineal.scheduler.jobs.TimelineKind;
+import io.lineal.scheduler.policy.RetentionPolicy;
 import io.lineal.scheduler.state.Segment;
 import io.lineal.scheduler.workers.RegisteredWorker;
 import java.util.ArrayList;
@@ -34,7 +34,8 @@ public final class CheckpointDeletions {
   private static final int FULL_STORE_LEASE_COUNT = 3;
 
   /** A period in which the store has refused writes without a pause of several leases. */
-  private record FullPeriod(long startMillis, long lastReviewMillis, boolean includesNondeterministic) {}
+  private record FullPeriod(
+      long startMillis, long lastReviewMillis, boolean includesNondeterministic) {}
 
   private final SchedulerConfig config;
   private final Outbox outbox;
@@ -102,7 +103,8 @@ public final class CheckpointDeletions {
     }
     boolean isNew = previous == null || nowMillis - previous.lastReviewMillis() > timeoutMillis;
     long startMillis = isNew ? nowMillis : Objects.requireNonNull(previous).startMillis();
-    boolean includesNondeterministic = nowMillis - Math.max(startMillis, lastWriteMillis) >= timeoutMillis;
+    boolean includesNondeterministic =
+        nowMillis - Math.max(startMillis, lastWriteMillis) >= timeoutMillis;
     fullPeriod = new FullPeriod(startMillis, nowMillis, includesNondeterministic);
     for (JobRuntime job : jobs.getJobs()) {
       job.setLastError("a write was refused: " + message);
@@ -148,7 +150,8 @@ public final class CheckpointDeletions {
   private static boolean mayAbandon(StageRuntime run, boolean includesNondeterministic) {
     return run.stage.isDeterministic()
         ? RetentionPolicy.hasOptionalCheckpoints(run.job.state, run.stage)
-        : includesNondeterministic && RetentionPolicy.hasRevocableCheckpoints(run.job.state, run.stage);
+        : includesNondeterministic
+            && RetentionPolicy.hasRevocableCheckpoints(run.job.state, run.stage);
   }
 
   /**

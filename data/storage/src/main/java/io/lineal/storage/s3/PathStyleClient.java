@@ -97,7 +97,12 @@ final class PathStyleClient implements ObjectClient {
         createRequest(SdkHttpMethod.PUT, put.bucket() + "/" + put.key());
     putHeader(request, "Content-Length", Long.toString(size));
     putHeader(request, "Content-Type", content.contentType());
-    putHeader(request, "Expect", size < MIN_EXPECT_CONTINUE_BYTES ? null : "100-continue");
+    boolean expectsContinue =
+        size >= MIN_EXPECT_CONTINUE_BYTES
+            || put.overrideConfiguration()
+                .filter(override -> override.headers().containsKey("Expect"))
+                .isPresent();
+    putHeader(request, "Expect", expectsContinue ? "100-continue" : null);
     putHeader(request, "If-Match", put.ifMatch());
     putHeader(request, "If-None-Match", put.ifNoneMatch());
     putHeader(request, "x-amz-checksum-crc32c", put.checksumCRC32C());

@@ -18,10 +18,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
@@ -35,6 +37,9 @@ final class S3Transfers implements AutoCloseable {
   private interface Upload {
     boolean sendTo(S3Location location) throws IOException;
   }
+
+  /** A smaller body fits the socket buffers, so its refusal is read. */
+  private static final long MIN_RESET_BODY_BYTES = 64 << 10;
 
   private static final long CHECK_INTERVAL_NANOS = 100_000_000;
 
@@ -254,12 +259,18 @@ final class S3Transfers implements AutoCloseable {
       List<ByteBuffer> content, @Nullable String ifNoneMatch, @Nullable String ifMatch) {
     long size = sumSizes(content);
     String checksum = computeChecksum(content);
+    // A server that refuses a body without reading it resets the connection, which hides the cause.
+    AtomicBoolean hasLostConnection = new AtomicBoolean();
     return location -> {
+      PutObjectRequest.Builder request = PutObjectRequest.builder();
+      if (hasLostConnection.get() && size >= MIN_RESET_BODY_BYTES) {
+        request.overrideConfiguration(override -> override.putHeader("Expect", "100-continue"));
+      }
       try {
         clients
             .getObjectClient(location)
             .putObject(
-                PutObjectRequest.builder()
+                request
                     .bucket(location.bucket())
                     .key(location.key())
                     .ifNoneMatch(ifNoneMatch)
@@ -277,6 +288,9 @@ final class S3Transfers implements AutoCloseable {
             : ifNoneMatch != null && e.statusCode() == 412) {
           return false;
         }
+        throw e;
+      } catch (IOException | SdkClientException e) {
+        hasLostConnection.set(true);
         throw e;
       }
     };

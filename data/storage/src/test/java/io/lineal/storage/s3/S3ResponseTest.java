@@ -44,6 +44,8 @@ class S3ResponseTest {
       \r
       """;
 
+  private volatile boolean resetsUnannouncedBodies;
+
   /** A listed bucket uses PathStyleClient, and any other the SDK's client. */
   boolean isListed() {
     return false;
@@ -212,6 +214,19 @@ class S3ResponseTest {
         .hasMessageContaining("the store is full");
   }
 
+  /** A full MinIO resets the connection of a PUT whose body it has refused. */
+  @Test
+  void fullStoreThatResetsConnectionsIsNamed() {
+    resetsUnannouncedBodies = true;
+
+    assertThatThrownBy(
+            () ->
+                callStore(
+                    Collections.nCopies(7, formatError("507 Full", "XMinioStorageFull")),
+                    store -> store.putIfAbsent("s3://bucket/object", new byte[700_000])))
+        .hasMessageContaining("the store is full");
+  }
+
   @ParameterizedTest
   @CsvSource({"400 Bad, XMinioAdminBucketQuotaExceeded", "403 Forbidden, QuotaExceeded"})
   void fullQuotaIsRetried(String status, String code) throws IOException {
@@ -361,6 +376,12 @@ class S3ResponseTest {
                 .takeWhile(line -> !line.isEmpty())
                 .toList();
         requestLines.addAll(lines);
+        if (resetsUnannouncedBodies
+            && lines.getFirst().startsWith("PUT ")
+            && lines.stream().noneMatch("Expect: 100-continue"::equalsIgnoreCase)) {
+          socket.setSoLinger(true, 0);
+          continue;
+        }
         String response =
             lines.getFirst().matches(".*/bucket(/object |/?\\?(delete|.*list-type)).*")
                 ? responses.remove()

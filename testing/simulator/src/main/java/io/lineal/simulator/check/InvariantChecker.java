@@ -97,8 +97,8 @@ public final class InvariantChecker {
   }
 
   /**
-   * Only a checkpoint that can be recomputed may be deleted while the durable log lists it, and only
-   * after the store has refused a write.
+   * Only a checkpoint that can be recomputed may be deleted while the durable log lists it, and
+   * only after the store has refused a write.
    */
   public void checkCheckpointDeletion(BatchId segment, boolean hasStoreBeenFull) {
     LogModel.Job job = durable.findJob(segment.stage().jobId());

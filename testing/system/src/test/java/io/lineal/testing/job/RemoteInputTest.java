@@ -2,9 +2,6 @@ package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
@@ -25,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +34,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The late-materialized main job on S3 input, which passes through the worker's input cache. */
 @Timeout(300)
@@ -131,8 +131,12 @@ class RemoteInputTest {
     JobRequest main = createRequest("always");
     Map<String, String> tables = new HashMap<>(main.tables());
     tables.replaceAll((_, uri) -> uri + pathSuffix);
-    String sql = main.sql() + "COMMIT; CREATE TABLE endless AS SELECT MAX(HASH(id)) AS h FROM range(1000000000000000)";
-    JobStatus status = client.submitJob(new JobRequest(sql, tables, main.warehouse()).withSettings(main.settings()));
+    String sql =
+        main.sql()
+            + "COMMIT; CREATE TABLE endless AS SELECT MAX(HASH(id)) AS h FROM range(1000000000000000)";
+    JobStatus status =
+        client.submitJob(
+            new JobRequest(sql, tables, main.warehouse()).withSettings(main.settings()));
     try {
       boolean hadCacheFiles = false;
       while (status.outputs().isEmpty() && !status.state().isTerminal()) {
@@ -146,8 +150,10 @@ class RemoteInputTest {
       }
 
       assertThat(listCacheFiles()).isEmpty();
-      assertThat(client.waitForJob(status.jobId(), Duration.ZERO).state()).isEqualTo(JobState.RUNNING);
-      assertThat(data.checkOutput(warehouse).getCheckedOutput()).contains("output matches the reference");
+      assertThat(client.waitForJob(status.jobId(), Duration.ZERO).state())
+          .isEqualTo(JobState.RUNNING);
+      assertThat(data.checkOutput(warehouse).getCheckedOutput())
+          .contains("output matches the reference");
     } finally {
       client.cancelJob(status.jobId());
       client.followJob(status.jobId(), Duration.ofSeconds(1), _ -> {});
