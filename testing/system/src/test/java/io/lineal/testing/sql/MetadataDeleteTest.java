@@ -133,7 +133,7 @@ class MetadataDeleteTest {
     createTable(partitioning);
     List<String> expected =
         warehouse.readRows("SELECT id FROM t WHERE (%s) IS NOT TRUE".formatted(predicate));
-    corruptFiles(provenFiles);
+    corruptFiles("t", provenFiles);
     assertThat(warehouse.readRows("DELETE FROM t WHERE %s; SELECT id FROM t".formatted(predicate)))
         .isEqualTo(expected);
     assertThat(warehouse.readRows("SELECT id FROM t")).isEqualTo(expected);
@@ -151,7 +151,7 @@ class MetadataDeleteTest {
   @Test
   void jobCountsOnlyTheRowsThatItWrites() throws IOException {
     createTable("p");
-    corruptFiles("01");
+    corruptFiles("t", "01");
     warehouse.runJob("DELETE FROM t WHERE id < 23");
     assertThat(warehouse.loadMetadata("t").currentSnapshot().summary())
         .containsEntry("deleted-data-files", "3")
@@ -161,20 +161,20 @@ class MetadataDeleteTest {
 
   @Test
   void deleteFilesStillApplyToTheOtherFiles() throws IOException, SQLException {
-    warehouse.runJob("DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT id FROM range(0, 10, 1, 1)");
+    warehouse.runJob("CREATE TABLE u AS SELECT id FROM range(0, 10, 1, 1)");
     for (int start = 10; start < 40; start += 10) {
-      warehouse.runJob("INSERT INTO t SELECT id + %d FROM range(0, 10, 1, 1)".formatted(start));
+      warehouse.runJob("INSERT INTO u SELECT id + %d FROM range(0, 10, 1, 1)".formatted(start));
     }
     String positions =
-        warehouse.listFiles("t").stream()
+        warehouse.listFiles("u").stream()
             .map(file -> "SELECT '%s' file_path, 5::BIGINT pos".formatted(file.location()))
             .sorted()
             .collect(Collectors.joining(" UNION ALL "));
-    new ForeignDeletes(warehouse, "t", directory.resolve("deletes.parquet"))
+    new ForeignDeletes(warehouse, "u", directory.resolve("deletes.parquet"))
         .deletePositions(positions, 4);
-    corruptFiles("0");
-    warehouse.runJob("DELETE FROM t WHERE id < 13");
-    assertThat(warehouse.readRows("SELECT count(*), min(id), count_if(id % 10 = 5) FROM t"))
+    corruptFiles("u", "0");
+    warehouse.runJob("DELETE FROM u WHERE id < 13");
+    assertThat(warehouse.readRows("SELECT count(*), min(id), count_if(id % 10 = 5) FROM u"))
         .containsExactly("24|13|0");
   }
 
@@ -308,11 +308,12 @@ class MetadataDeleteTest {
     warehouse.runJob("CREATE TABLE t PARTITIONED BY (%s) AS %s".formatted(partitioning, ROWS));
   }
 
-  private static void corruptFiles(String fileNumbers) throws IOException {
-    List<DataFile> files = warehouse.listFiles("t");
+  private static void corruptFiles(String table, String fileNumbers) throws IOException {
+    List<DataFile> files = warehouse.listFiles(table);
+    int fieldId = warehouse.loadMetadata(table).schema().findField("id").fieldId();
     assertThat(files).hasSize(4);
     for (DataFile file : files) {
-      if (fileNumbers.contains(Integer.toString(file.lowerBounds().get(1).get(0) / 10))) {
+      if (fileNumbers.contains(Integer.toString(file.lowerBounds().get(fieldId).get(0) / 10))) {
         Files.write(
             Path.of(URI.create(Uris.normalizeUri(file.location()))),
             new byte[(int) file.fileSizeInBytes()]);
