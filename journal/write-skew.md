@@ -19,8 +19,8 @@ A transaction commits unless it would close a cycle in the serialization graph. 
 
 - **Order.** A scan pins its table's UUID and sequence number. A commit without a snapshot takes no number, so a table property lists the last 32 of those, and the scan pins it too.
 - **Commits are nodes.** A blind append, another engine's commit and an expired one have no announcement, and are still missed or observed. What cannot be compared counts as a change.
-- **Readers announce themselves** in their inputs, under the version that they have read. Nothing else leads from a write to its observer, whose target may be any table. A table that Lineal has never committed to gets no object.
-- **Exports.** A scan of files pins the last published number of the staging tables of its directory, parents and partitions.
+- **Readers announce themselves** in their inputs, under the version that they have read. Nothing else leads from a write to its observer, whose target may be any table. A table that Lineal has never committed to gets no object; the later writers of the job's targets are tested as its observers.
+- **Exports.** A scan of files pins the last published number of the staging tables of its directory, parents, partitions and matched siblings. It also counts a later export whose id is in a scanned file's name. [A recheck](bugs/commits/write-skew-through-many-exports.md) added the last two.
 - **Views.** A writer also announces itself in the catalog's tables that it has read, where the last job of a pair looks.
 - **A second search** follows a lost race against a commit without announcements, which has not searched itself.
 
@@ -51,13 +51,14 @@ Single runs on a shared machine, with a file store.
 
 The oracle also accepts an order in which a later overwrite hides a difference, which no graph of conflicts does. It finds a cycle once the tables have snapshot isolation.
 
-These costs are counted from the code. A job that reads nothing, or only its target, sends no further request. Any other sends one more PUT per input and one more listing per target, and is now also checked if it creates its table. A directory of files costs two listings at planning, and two and a load at the commit.
+These costs are counted from the code. A job that reads nothing, or only its target, sends no further request. Any other sends one more PUT per input and one more listing per target, and is now also checked if it creates its table. A directory of files costs two listings at planning, a third if an export has written it, and two and a load at the commit.
 
 ## Limits
 
 - A job that may not write into an input is not found as an observer of it. A cycle is also missed if the job cannot read one of its tables, or if an inaccessible view's writer has read none of its targets.
-- A version 1 table has no sequence numbers. A view version that another engine has reused counts as the older one.
-- An export that is revealed but not yet marked as published counts as missed by a scan in that moment.
+- A job that only reads the pending job's target is not found as an observer of a table that Lineal has never written. A version 1 table has no sequence numbers, and a view version that another engine has reused counts as the older one.
+- The first export below a wildcard, beside no scanned export, is missed. Finding it would repeat every listing at the commit.
+- A DataFrame keeps its listing, but counts as a reader of the exports at its action. A matched sibling is pinned after the listing, so an append between the two counts as observed.
 - A long job in a true cycle with a frequent pipeline fails each time. Snapshot isolation on its input accepts that cycle.
 - The readers' objects stay: one per job and input.
 

@@ -4,15 +4,21 @@ import static io.lineal.coordinator.StandaloneWriteSkewTest.runAround;
 import static io.lineal.coordinator.StandaloneWriteSkewTest.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import io.lineal.coordinator.TransactionFixture.CatalogKind;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.storage.Uris;
+import io.lineal.table.catalog.directory.DirectoryTable;
+import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -212,6 +218,165 @@ class DependencyCycleTest {
     }
   }
 
+  /** Only {@code $X/first} has an earlier export. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      $X/*/*.parquet    | $X/first  | COMMIT_CONFLICT
+      $X/*              | $X/first  | COMMIT_CONFLICT
+      $X/{first,second} | $X/second | COMMIT_CONFLICT
+      $X/f*             | $X/second | SUCCEEDED
+      """)
+  void exportBelowAWildcardClosesACycle(String pattern, String exportPath, String expected)
+      throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, formatExport("$X/first", "TABLE a"));
+      String sql = bindDirectories("INSERT INTO a TABLE parquet.`" + pattern + "`");
+
+      assertThat(
+              runAround(
+                  fixture, sql, () -> runScript(fixture, formatExport(exportPath, "TABLE a"))))
+          .isEqualTo(expected);
+
+      runScript(fixture, sql);
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A job reads plain files through a wildcard or in subdirectories that are no partitions. Meanwhile a job that reads its target exports there, beside no scanned export",
+      effect =
+          "Both commit, although no serial order gives their result (write skew). Spark checks no such cycle")
+  @ExpectedToFail(
+      value = "The commit lists only the directories that had an export",
+      withExceptions = AssertionError.class)
+  void firstExportBelowAWildcardClosesACycle() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      Files.writeString(
+          Files.createDirectories(directory.resolve("x/first")).resolve("ids.json"), "{\"id\": 7}");
+      String sql = bindDirectories("INSERT INTO a TABLE json.`$X/*`");
+      String exportSql = formatExport("$X/second", "TABLE a").replace("parquet", "json");
+
+      assertThat(runAround(fixture, sql, () -> runScript(fixture, exportSql)))
+          .isEqualTo("COMMIT_CONFLICT");
+    }
+  }
+
+  /** The first job misses the export, and the last one reads its target and {@code $X}. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, day > 0, COMMIT_CONFLICT",
+    "3, day > 1, COMMIT_CONFLICT",
+    "2, day = 1, SUCCEEDED"
+  })
+  void readerOfExportedPartitionsIsFoundThroughTheirParent(int day, String filter, String expected)
+      throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      runScript(fixture, formatExport("$X/day=1", "TABLE b"));
+      runScript(fixture, formatExport("$X/day=2", "TABLE b"));
+      String sql = bindDirectories("INSERT INTO a SELECT id FROM parquet.`$X`");
+      String readSql =
+          bindDirectories("CREATE TABLE d AS SELECT count(*) n FROM a, parquet.`$X` WHERE ");
+      Runnable others =
+          () -> runScripts(fixture, formatExport("$X/day=" + day, "TABLE b&") + readSql + filter);
+
+      assertThat(runAround(fixture, sql, others)).isEqualTo(expected);
+
+      // Each scan of the directory would list these.
+      assertThat(fixture.cluster.listFiles("x")).noneMatch(uri -> uri.contains("/read-"));
+    }
+  }
+
+  @Test
+  void commitSendsNoRequestForAPrunedPartition() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      for (String path : List.of("$X/day=1", "$X/day=2")) {
+        runScript(fixture, formatExport(path, "PARTITIONED BY (hour) SELECT id, 5 AS hour FROM b"));
+      }
+      List<String> uris = new CopyOnWriteArrayList<>();
+      FaultyStore store = fixture.cluster.createStore();
+      store.setRequestListener(uris::add);
+      String sql = bindDirectories("INSERT INTO a SELECT id FROM parquet.`$X` WHERE day = 1");
+
+      assertThat(fixture.runRequest(store, fixture.createRequest(sql, null)))
+          .isEqualTo("SUCCEEDED");
+
+      assertThat(uris.stream().dropWhile(uri -> !uri.endsWith("/record.json")))
+          .anyMatch(uri -> uri.contains("day%3D1"))
+          .noneMatch(uri -> uri.contains("day%3D2"));
+    }
+  }
+
+  @Test
+  void exportThatIsRevealedBeforeItsMarkerIsObserved() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      Runnable others =
+          () -> {
+            runScript(fixture, "INSERT INTO b SELECT 9;" + formatExport("$X", "SELECT 9 id"));
+            assertThat(directory.resolve("_lineal-export-x/_published/1").toFile().delete())
+                .isTrue();
+            runScript(
+                fixture,
+                bindDirectories("CREATE TABLE d AS SELECT count(*) n FROM a, parquet.`$X`"));
+          };
+
+      assertThat(runAround(fixture, COPY_TO_A, others)).isEqualTo("COMMIT_CONFLICT");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INSERT OVERWRITE a, COMMIT_CONFLICT", "INSERT INTO a, SUCCEEDED"})
+  void writerOfTheTargetIsFoundAsAnObserverOfAnotherEngine(String write, String expected)
+      throws Exception {
+    assertThat(runAroundForeignCommit(write + " TABLE b", write + " TABLE b")).isEqualTo(expected);
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A running job misses another engine's commit to a table that Lineal has never written, or its return to an earlier version of a view. A second job reads that commit and the first job's target, or overwrites that target from a table of format version 1",
+      effect =
+          "Both commit, although no serial order gives their result (write skew). Spark checks no such cycle")
+  @ExpectedToFail(
+      value = "Lineal leaves no object in such a table",
+      withExceptions = AssertionError.class)
+  void readerOfTheTargetIsFoundAsAnObserverOfAnotherEngine() throws Exception {
+    assertThat(runAroundForeignCommit(COPY_TO_A, "CREATE TABLE d AS SELECT count(*) n FROM a, b"))
+        .isEqualTo("COMMIT_CONFLICT");
+  }
+
+  /** Table b has no trace of Lineal, and another engine appends to it before {@code laterSql}. */
+  private String runAroundForeignCommit(String sql, String laterSql) throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.DIRECTORY)) {
+      DirectoryTable table =
+          new DirectoryTable(
+              fixture.cluster.createStore().asStore(),
+              Uris.convertToUri(directory.resolve("warehouse/b")));
+      TableMetadata base = table.loadMetadata();
+      Set<String> keys =
+          Sets.filter(base.properties().keySet(), MarkerProperties::isTransactionProperty);
+      assertThat(
+              table.tryCommit(base, TableMetadata.buildFrom(base).removeProperties(keys).build()))
+          .isTrue();
+      return runAround(
+          fixture,
+          sql,
+          () -> {
+            fixture.commitForeignSnapshot("b");
+            runScript(fixture, laterSql);
+          });
+    }
+  }
+
+  private String formatExport(String path, String query) {
+    return bindDirectories("INSERT OVERWRITE DIRECTORY '" + path + "' USING parquet " + query);
+  }
+
   /** The last job reads only the job's target, so it announces nothing. */
   @ParameterizedTest
   @CsvSource(
@@ -281,7 +446,7 @@ class DependencyCycleTest {
         uri -> {
           if (uri.contains("/_lineal-committing/") && !isCommitting.getAndSet(true)) {
             runScripts(fixture, "INSERT INTO b SELECT id + 100 FROM a&".repeat(ingestCount));
-          } else if (isCommitting.get() && uri.contains("/b/")) {
+          } else if (isCommitting.get() && uri.contains("/warehouse/b/")) {
             uris.add(uri);
           }
         });

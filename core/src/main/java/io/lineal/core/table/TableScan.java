@@ -56,6 +56,11 @@ public record TableScan(
   /** Likewise, the ids of the fields whose name in a file without ids is that of another field. */
   public static final String UNMAPPED_FIELD_IDS = "unmapped_field_ids";
 
+  /** Precedes the id of a renamed field: the names that it may have in a file without ids. */
+  public static final String MAPPED_NAMES_PREFIX = "mapped_names.";
+
+  public static final String NAME_SEPARATOR = "\0";
+
   /** The option of an Iceberg scan that depends on another branch than main: its branches. */
   private static final String BRANCHES = "scanned_branch";
 
@@ -73,12 +78,6 @@ public record TableScan(
 
   private static final String SEQUENCE_NUMBER = "sequence_number";
   private static final String METADATA_TRANSACTIONS = "metadata_transactions";
-
-  /** Precedes a staging table's URI in an option of a scan of files: its last published number. */
-  public static final String EXPORT_PREFIX = "export.";
-
-  /** Likewise, if the scan also reads the partitions below that table's directory. */
-  public static final String NESTED_EXPORTS_PREFIX = "nested_exports.";
 
   /** An Iceberg scan's option, absent for a directory: the table's URL in its catalog service. */
   public static final String CATALOG_URL = "catalog_url";
@@ -250,6 +249,14 @@ public record TableScan(
     return isListed(UNMAPPED_FIELD_IDS, path);
   }
 
+  /**
+   * Returns the names that the field {@code name} at {@code path} may have in a file without ids.
+   */
+  public List<String> listMappedNames(String path, String name) {
+    String text = options.get(MAPPED_NAMES_PREFIX + fieldIds.get(path));
+    return text == null ? List.of(name) : List.of(text.split(NAME_SEPARATOR, -1));
+  }
+
   private boolean isListed(String option, String path) {
     return fieldIds.containsKey(path)
         && List.of(options.getOrDefault(option, "").split(",", -1))
@@ -323,29 +330,39 @@ public record TableScan(
     if (hasRead()) {
       return Stream.of(removeFiles());
     }
-    return options.keySet().stream()
-        .filter(key -> key.startsWith(EXPORT_PREFIX))
-        .map(
-            key -> {
-              String stagingUri = key.substring(EXPORT_PREFIX.length());
-              TableScan read = describeExportRead(stagingUri, Long.parseLong(options.get(key)));
-              return options.containsKey(NESTED_EXPORTS_PREFIX + stagingUri)
-                  ? read.addOption(NESTED_EXPORTS_PREFIX, "true")
-                  : read;
+    TableScan plain = removeFiles().withOptions(Map.of());
+    return options.entrySet().stream()
+        .flatMap(
+            option -> {
+              String key = option.getKey();
+              // The epoch of the directory stands for its partitions, so they get no announcement.
+              boolean isPartition = key.startsWith(ExportOptions.PARTITION_PREFIX);
+              if (!(isPartition || key.startsWith(ExportOptions.NUMBER_PREFIX))
+                  || option.getValue().equals(ExportOptions.PRUNED)) {
+                return Stream.empty();
+              }
+              String prefix =
+                  isPartition ? ExportOptions.PARTITION_PREFIX : ExportOptions.NUMBER_PREFIX;
+              long number = Long.parseLong(option.getValue());
+              return Stream.of(
+                  plain.describeExportRead(
+                      key.substring(prefix.length()), number, !isPartition && number > 0));
             });
   }
 
   /** Returns a scan that each export after number {@code publishedNumber} changes. */
-  public TableScan describeExportRead(String stagingUri, long publishedNumber) {
-    return removeFiles()
-        .withOptions(Map.of())
+  public TableScan describeExportRead(
+      String stagingUri, long publishedNumber, boolean isAnnounced) {
+    return withOptions(Map.of())
         .markAsMetadata(new TableRead(stagingUri, null, TableRead.ALL_BRANCHES, true))
-        .withVersion(null, publishedNumber, publishedNumber == 0 ? null : List.of());
+        .withVersion(null, publishedNumber, isAnnounced ? List.of() : null);
   }
 
-  /** Requires a scan of {@link #streamReads}. */
-  public boolean readsNestedExports() {
-    return options.containsKey(NESTED_EXPORTS_PREFIX);
+  /** Returns this scan without its {@link ExportOptions}, which do not affect its rows. */
+  public TableScan removeExportOptions() {
+    Map<String, String> newOptions = new TreeMap<>(options);
+    newOptions.keySet().removeIf(key -> key.startsWith(ExportOptions.COMMON_PREFIX));
+    return withOptions(newOptions);
   }
 
   public TableScan markAsMetadata(TableRead read) {

@@ -120,7 +120,9 @@ final class RevisionExecutor {
     List<StagePlan> stages =
         PlanCopier.replaceScans(
             request.stages(),
-            scan -> scan.withSplits(listsByManifest.getOrDefault(scan.splits(), scan.splits())));
+            scan ->
+                scan.removeExportOptions()
+                    .withSplits(listsByManifest.getOrDefault(scan.splits(), scan.splits())));
     Function<Boolean, PlanRevision> revise =
         isLast ->
             new StageMatcher(stages)
@@ -161,7 +163,9 @@ final class RevisionExecutor {
    */
   private static Map<SplitSource, SplitSource> verifyInputs(JobSubmission job, JobPlan repeated) {
     JobPlan stored = StoredSplits.extractManifests(job.withPlan(repeated)).job().plan();
-    if (!new StageMatcher(job.plan().stages()).matchesAll(stored.stages())) {
+    List<StagePlan> logged =
+        PlanCopier.replaceScans(job.plan().stages(), TableScan::removeExportOptions);
+    if (!new StageMatcher(logged).matchesAll(stored.stages())) {
       throw new LinealException(
           ErrorCode.INPUT_CHANGED, "the job's files or tables have changed since its submit");
     }

@@ -1,6 +1,7 @@
 package io.lineal.table.conflict;
 
 import com.google.common.primitives.Longs;
+import io.lineal.core.table.ExportOptions;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,15 +38,19 @@ import org.jspecify.annotations.Nullable;
  * TABLE/metadata/_lineal-committing/JOB/HANDLE        a writer, until its job's cleanup
  * TABLE/metadata/_lineal-committed/N-HANDLE           then, if it has added no snapshot
  * TABLE/metadata/_lineal-committed/writes/N-HANDLE    or else, in case snapshot N expires
- * TABLE/metadata/_lineal-committed/read-N/ID-HANDLE   a reader of sequence number N
+ * TABLE/metadata/_lineal-committed/READERS/ID-HANDLE  a reader of sequence number N
+ * TABLE/metadata/_lineal-committed/epochs/READERS/... or of an export's partitions in epoch N
  * VIEW/N-ID-HANDLE                                    a writer that replaces version N
- * VIEW/read-N/ID-HANDLE                               a reader of version N
+ * VIEW/READERS/ID-HANDLE                              a reader of version N
  * </pre>
+ *
+ * <p>READERS is read-B/read-N, with B = N / 1000, so that a search does not list all past versions.
  */
 public final class Announcements {
   static final String WRITES_DIRECTORY = "/writes";
   static final String ANNOUNCED_PROPERTY = "lineal.announced";
   private static final String READERS_PREFIX = "read-";
+  private static final int VERSIONS_PER_DIRECTORY = 1000;
 
   private Announcements() {}
 
@@ -96,7 +102,7 @@ public final class Announcements {
   static List<String> listOptionalUris(TransactionRecord record, String handleId) {
     String name = record.getId() + "-" + handleId;
     List<String> uris = new ArrayList<>();
-    listReaderDirectories(record).forEach(directoryUri -> uris.add(directoryUri + "/" + name));
+    listOwnReaderDirectories(record).forEach(directoryUri -> uris.add(directoryUri + "/" + name));
     if (record.updates().isEmpty()) {
       for (ViewWrite write : record.views().writes()) {
         write
@@ -108,7 +114,7 @@ public final class Announcements {
   }
 
   /** Omits the reads that have observed no Lineal commit, and those that a commit leads to. */
-  private static List<String> listReaderDirectories(TransactionRecord record) {
+  private static List<String> listOwnReaderDirectories(TransactionRecord record) {
     List<String> targetLocations =
         record.updates().stream().map(update -> update.target().location()).toList();
     List<String> uris = new ArrayList<>();
@@ -121,6 +127,17 @@ public final class Announcements {
                     formatReaderDirectory(
                         JobLayout.getAnnouncementArchive(scan.getTableLocation()),
                         Objects.requireNonNull(scan.findSequenceNumber()))));
+    for (TableScan scan : record.inputs()) {
+      scan.options()
+          .forEach(
+              (key, epoch) -> {
+                if (key.startsWith(ExportOptions.EPOCH_PREFIX) && !epoch.equals("0")) {
+                  String stagingUri = key.substring(ExportOptions.EPOCH_PREFIX.length());
+                  uris.add(
+                      formatReaderDirectory(getEpochArchive(stagingUri), Long.parseLong(epoch)));
+                }
+              });
+    }
     for (ViewRead read : record.views().reads()) {
       if (read.announcementRoot() != null && read.version().versionId() > 1) {
         uris.add(formatReaderDirectory(read.announcementRoot(), read.version().versionId()));
@@ -130,7 +147,12 @@ public final class Announcements {
   }
 
   private static String formatReaderDirectory(String rootUri, long number) {
-    return rootUri + "/" + READERS_PREFIX + number;
+    return String.join(
+        "/", rootUri, READERS_PREFIX + number / VERSIONS_PER_DIRECTORY, READERS_PREFIX + number);
+  }
+
+  static String getEpochArchive(String stagingUri) {
+    return JobLayout.getAnnouncementArchive(stagingUri) + "/epochs";
   }
 
   private static Stream<TableScan> streamReads(TransactionRecord record) {
@@ -138,7 +160,16 @@ public final class Announcements {
   }
 
   /** Returns the directories of the readers of version {@code minNumber} and later versions. */
-  static List<String> selectReaderDirectories(Store.DirectoryListing listing, long minNumber) {
+  static List<String> listReaderDirectories(
+      Function<String, Store.DirectoryListing> lister, String rootUri, long minNumber) {
+    return selectReaderDirectories(lister.apply(rootUri), minNumber / VERSIONS_PER_DIRECTORY)
+        .stream()
+        .flatMap(uri -> selectReaderDirectories(lister.apply(uri), minNumber).stream())
+        .toList();
+  }
+
+  private static List<String> selectReaderDirectories(
+      Store.DirectoryListing listing, long minNumber) {
     return listing.directoryUris().stream()
         .filter(uri -> Uris.getFileName(uri).startsWith(READERS_PREFIX))
         .filter(
@@ -185,7 +216,7 @@ public final class Announcements {
         || !Outcome.ABORTED.equals(directory.findOutcome())) {
       return;
     }
-    for (String directoryUri : listReaderDirectories(record)) {
+    for (String directoryUri : listOwnReaderDirectories(record)) {
       OptionalAccess.tryRun(
           () -> {
             store.deleteObjects(

@@ -1,5 +1,7 @@
 package io.lineal.table.conflict;
 
+import com.google.common.base.Suppliers;
+import io.lineal.core.table.ExportOptions;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +52,9 @@ final class DependencyGraph {
   private final Set<String> rootLocations = new HashSet<>();
   private final SharedLoads<TableHistory> histories = new SharedLoads<>();
   private final Map<String, Store.DirectoryListing> viewListings = new HashMap<>();
-  private final Map<String, List<String>> nestedExports = new HashMap<>();
+  private final SharedLoads<List<String>> stagingUris = new SharedLoads<>();
+  private final Supplier<List<TransactionNode>> laterWriters =
+      Suppliers.memoize(this::listLaterWriters);
   private final Map<Node, Node> predecessors = new HashMap<>();
 
   /**
@@ -120,7 +125,7 @@ final class DependencyGraph {
       case CommitNode commit ->
           commit.isPending() && !ordersPendingWrites
               ? List.of(Objects.requireNonNull(commit.findTransaction()))
-              : commit.history.listSuccessors(commit, this::isUnvisited);
+              : commit.history.listSuccessors(commit, this::isUnvisited, laterWriters);
       case TransactionNode transaction -> {
         List<Node> successors = listMissedWrites(transaction);
         for (TableTarget target : transaction.targets) {
@@ -140,6 +145,12 @@ final class DependencyGraph {
         yield successors;
       }
     };
+  }
+
+  private List<TransactionNode> listLaterWriters() {
+    return Announcements.listAnnouncedTargets(loader.store(), record).stream()
+        .flatMap(target -> getHistory(target).listLaterWriters(target).stream())
+        .toList();
   }
 
   private boolean isUnvisited(Node node) {
@@ -163,26 +174,40 @@ final class DependencyGraph {
     return writes;
   }
 
-  /** Adds the partitions of the read directories that have got their first export since. */
+  /** Adds the scanned partitions and siblings that have got their first export since. */
   private List<TableScan> listScans(TransactionNode reader) {
     List<TableScan> scans = new ArrayList<>(reader.scans);
-    Set<String> locations = new HashSet<>();
-    scans.forEach(scan -> locations.add(scan.getTableLocation()));
-    for (TableScan scan : reader.scans) {
-      if (scan.readsNestedExports()) {
-        nestedExports.computeIfAbsent(scan.getTableLocation(), this::listNestedExports).stream()
-            .filter(locations::add)
-            .forEach(uri -> scans.add(scan.describeExportRead(uri, 0)));
+    NodeLoader searchLoader = reader == root ? loader : loader.ignoreOutages();
+    for (TableScan scan : reader.fileScans) {
+      Map<String, String> options = scan.options();
+      for (List<String> uris :
+          NodeLoader.mapConcurrently(
+              options.entrySet().stream()
+                  .filter(
+                      option ->
+                          option.getKey().startsWith(ExportOptions.EPOCH_PREFIX)
+                              || option.getKey().startsWith(ExportOptions.SIBLINGS_PREFIX))
+                  .toList(),
+              _ -> scan.location(),
+              option -> listStagingUris(searchLoader, option.getKey(), option.getValue()))) {
+        uris.stream()
+            .filter(uri -> !options.containsKey(ExportOptions.NUMBER_PREFIX + uri))
+            .filter(uri -> !options.containsKey(ExportOptions.PARTITION_PREFIX + uri))
+            .forEach(uri -> scans.add(scan.describeExportRead(uri, 0, false)));
       }
     }
     return scans;
   }
 
-  private List<String> listNestedExports(String stagingUri) {
-    return getLoader(stagingUri)
-        .<List<String>>tryRead(
-            () -> ExportVersions.listNestedStagingUris(loader.store(), stagingUri))
-        .orElse(List.of());
+  private List<String> listStagingUris(NodeLoader searchLoader, String key, String value) {
+    // Each run of a job has another epoch.
+    return stagingUris.loadOnce(
+        key.startsWith(ExportOptions.EPOCH_PREFIX) ? key : key + value,
+        () ->
+            searchLoader
+                .<List<String>>tryRead(
+                    () -> ExportVersions.listStagingUris(loader.store(), key, value))
+                .orElse(List.of()));
   }
 
   private NodeLoader getLoader(String location) {
@@ -212,7 +237,10 @@ final class DependencyGraph {
           viewListings.computeIfAbsent(rootUri, viewLoader::listDirectory);
       users.addAll(
           viewLoader.resolveAnnouncements(Announcements.selectWriters(listing, versionId)));
-      Announcements.selectReaderDirectories(listing, versionId + 1L)
+      Announcements.listReaderDirectories(
+              uri -> viewListings.computeIfAbsent(uri, viewLoader::listDirectory),
+              rootUri,
+              versionId + 1L)
           .forEach(uri -> users.addAll(viewLoader.listNodes(uri)));
     }
     Predicate<ViewWrite> isWrite = write -> write.base().uuid().equals(uuid);

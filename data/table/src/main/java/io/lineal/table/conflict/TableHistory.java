@@ -12,6 +12,8 @@ import io.lineal.table.iceberg.DefinitionChanges;
 import io.lineal.table.iceberg.IcebergSchemas;
 import io.lineal.table.iceberg.MarkerProperties;
 import io.lineal.table.iceberg.TableChanges;
+import io.lineal.table.location.ExportDirectory;
+import io.lineal.table.location.ExportRegistry;
 import io.lineal.table.location.TableLocations;
 import io.lineal.transaction.TransactionRecord;
 import java.util.ArrayList;
@@ -39,6 +41,7 @@ final class TableHistory {
   private final List<TransactionNode> writers;
   private final Supplier<Optional<TableMetadata>> table;
   private final Map<String, Store.DirectoryListing> listings = new HashMap<>();
+  private final Map<String, Optional<ExportRegistry>> registries = new HashMap<>();
 
   /** By transaction URI, or else by position. */
   private final Map<String, CommitNode> commits = new LinkedHashMap<>();
@@ -187,17 +190,27 @@ final class TableHistory {
     return remaining;
   }
 
-  /** Returns the transaction of {@code commit}, its observers, and the writes that depend on it. */
-  List<Node> listSuccessors(CommitNode commit, Predicate<Node> isUnvisited) {
+  /**
+   * Returns the transaction of {@code commit}, its observers, and the writes that depend on it.
+   *
+   * @param candidates possible observers, for a table in which no reader announces itself
+   */
+  List<Node> listSuccessors(
+      CommitNode commit, Predicate<Node> isUnvisited, Supplier<List<TransactionNode>> candidates) {
     List<Node> successors = new ArrayList<>();
     Optional.ofNullable(commit.findTransaction()).ifPresent(successors::add);
     Set<TransactionNode> readers = new LinkedHashSet<>();
     if (!commit.isPending()) {
       loadCommits(commit.tableUuid, commit.sequenceNumber, true);
       readers.add(loader.root());
-      List<String> directoryUris =
-          Announcements.selectReaderDirectories(
-              listDirectory(archiveUri), isCurrent(commit.tableUuid) ? commit.sequenceNumber : 0);
+      TableMetadata metadata = findTable();
+      // Format version 1 has no sequence numbers, so an earlier reader would count as an observer.
+      if (metadata != null
+          && metadata.formatVersion() > 1
+          && MarkerProperties.findMetadataTransactions(metadata) == null) {
+        readers.addAll(candidates.get());
+      }
+      List<String> directoryUris = listReaderDirectories(commit);
       if (loadedKeys.add(String.valueOf(directoryUris.size()))) {
         var _ = NodeLoader.mapConcurrently(directoryUris, uri -> uri, loader::listNodes);
       }
@@ -220,6 +233,41 @@ final class TableHistory {
                 isUnvisited.test(reader) && reader.scans.stream().anyMatch(commit::isObservedBy))
         .forEach(successors::add);
     return successors;
+  }
+
+  /** Returns the transactions that have written {@code target} since the root's job has read it. */
+  List<TransactionNode> listLaterWriters(TableTarget target) {
+    loadCommits(null, Long.MAX_VALUE, false);
+    long number = target.base() == null ? 0 : target.base().lastSequenceNumber();
+    List<CommitNode> later =
+        commits.values().stream().filter(commit -> commit.sequenceNumber > number).toList();
+    loadTransactions(later);
+    return later.stream().map(CommitNode::findTransaction).filter(Objects::nonNull).toList();
+  }
+
+  /** The readers of an exported partition's parents announce themselves in those. */
+  private List<String> listReaderDirectories(CommitNode commit) {
+    long number = isCurrent(commit.tableUuid) ? commit.sequenceNumber : 0;
+    List<String> uris =
+        new ArrayList<>(
+            Announcements.listReaderDirectories(this::listDirectory, archiveUri, number));
+    if (ExportDirectory.isStagingUri(location)) {
+      ExportDirectory partition = ExportDirectory.openDestination(loader.store(), location);
+      long lastNumber = table.get().map(TableMetadata::lastSequenceNumber).orElse(number);
+      for (ExportDirectory parent : partition.listParents()) {
+        registries
+            .computeIfAbsent(parent.uri(), _ -> loader.tryRead(() -> new ExportRegistry(parent)))
+            .map(registry -> registry.findEpoch(partition, number, lastNumber))
+            .ifPresent(
+                epoch ->
+                    uris.addAll(
+                        Announcements.listReaderDirectories(
+                            this::listDirectory,
+                            Announcements.getEpochArchive(parent.getStagingUri()),
+                            epoch)));
+      }
+    }
+    return uris;
   }
 
   /** Returns the pending commits whose order relative to the root's commit matters. */

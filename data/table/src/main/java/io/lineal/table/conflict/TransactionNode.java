@@ -24,6 +24,9 @@ final class TransactionNode implements DependencyGraph.Node {
   final List<TableScan> scans;
   final ViewAccess views;
 
+  /** The scans of plain files, whose options lead to further exports. */
+  final List<TableScan> fileScans;
+
   /** Null while the transaction is pending. */
   final @Nullable Outcome outcome;
 
@@ -39,6 +42,11 @@ final class TransactionNode implements DependencyGraph.Node {
     this.laterUris = uris.subList(record.index() + 1, uris.size());
     this.targets = record.updates().stream().map(TableUpdate::target).toList();
     this.scans = inputs.stream().flatMap(TableScan::streamReads).toList();
+    this.fileScans =
+        inputs.stream()
+            .filter(scan -> scan.fieldIds().isEmpty())
+            .map(TableScan::removeFiles)
+            .toList();
     this.views = views;
     this.outcome = outcome;
   }

@@ -52,9 +52,15 @@ public final class WriteSkewCheck {
    */
   public void checkTransaction() {
     targetUris.forEach(uri -> Announcements.writeAnnouncement(store, uri, record.getUri()));
-    for (String uri : optionalUris) {
-      OptionalAccess.tryRun(() -> Announcements.writeAnnouncement(store, uri, record.getUri()));
-    }
+    var _ =
+        NodeLoader.mapConcurrently(
+            optionalUris,
+            uri -> uri,
+            uri -> {
+              OptionalAccess.tryRun(
+                  () -> Announcements.writeAnnouncement(store, uri, record.getUri()));
+              return uri;
+            });
     // Each round ends a transaction of the cycle, whose files the next round can compare.
     for (List<Node> cycle = findCycle(); !cycle.isEmpty(); cycle = findCycle()) {
       List<TransactionNode> pending =

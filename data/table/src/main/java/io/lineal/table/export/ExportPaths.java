@@ -16,10 +16,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.iceberg.StructLike;
-import org.jspecify.annotations.Nullable;
 
 /** The partition directories and file names of an export. */
 public final class ExportPaths {
@@ -28,8 +25,6 @@ public final class ExportPaths {
   /** The characters that Hive and Spark escape in the name of a partition directory. */
   private static final CharMatcher ESCAPED =
       CharMatcher.inRange('\0', '\u001f').or(CharMatcher.anyOf("\"#%'*/:=?\\\u007f{[]^"));
-
-  private static final Pattern FILE_NAME = Pattern.compile("part-\\d{5,}-(\\p{XDigit}{16})\\..+");
 
   private static final int MAX_NAME_BYTES = 255;
   private static final int MAX_LOCAL_PATH_BYTES = 4095;
@@ -135,12 +130,6 @@ public final class ExportPaths {
   /** Returns the ID in the names part-NNNNN-ID.EXT of an export's files. */
   static String formatExportId(long snapshotId) {
     return HexFormat.of().toHexDigits(snapshotId);
-  }
-
-  /** Returns null unless the file is named like that of an export. */
-  static @Nullable String findExportId(String fileUri) {
-    Matcher name = FILE_NAME.matcher(Uris.getFileName(fileUri));
-    return name.matches() ? name.group(1) : null;
   }
 
   /** Returns the relative path with a trailing slash, or "" without partitions. */

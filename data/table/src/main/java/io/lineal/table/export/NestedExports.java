@@ -9,7 +9,7 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.AtomicFiles;
 import io.lineal.table.location.ExportDirectory;
-import io.lineal.table.location.ExportVersions;
+import io.lineal.table.location.ExportRegistry;
 import io.lineal.transaction.Outcome;
 import io.lineal.transaction.TransactionDirectory;
 import java.nio.charset.StandardCharsets;
@@ -88,7 +88,7 @@ public final class NestedExports {
     Announcement own =
         new Announcement(transactionUri, mode == ExportFormat.Mode.APPEND, directoryUris);
     store.putObject(announcementUri, List.of(StandardCharsets.UTF_8.encode(own.formatText())));
-    ExportVersions.registerInParents(destination);
+    ExportRegistry.registerInParents(destination, Uris.getFileName(announcementUri));
     for (String uri : listOtherAnnouncements()) {
       Announcement other = readAnnouncement(uri);
       if (other != null && own.conflictsWith(other) && isPending(uri)) {

@@ -94,7 +94,7 @@ final class PostDecisionFiles {
    * An earlier export of the staging table can still reveal its files after this one's decision.
    */
   private boolean isPublisherFile(String uri) {
-    String exportId = ExportPaths.findExportId(uri);
+    String exportId = ExportDirectory.findExportId(uri);
     if (exportId == null) {
       return Store.isPendingWrite(uri)
           || AtomicFiles.isTemporaryFile(uri)

@@ -126,7 +126,7 @@ public final class ReplaceableFiles {
     String version =
         Uris.isLocal(object.uri())
             ? Long.toString(object.modifiedTimeMillis())
-            : ExportPaths.findExportId(object.uri()) == null ? object.version() : "";
+            : ExportDirectory.findExportId(object.uri()) == null ? object.version() : "";
     return Hashing.murmur3_128()
         .hashString(
             object.uri().substring(destination.uri().length())

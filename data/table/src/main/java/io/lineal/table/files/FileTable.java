@@ -19,6 +19,7 @@ import io.lineal.format.scan.FormatProvider.Capability;
 import io.lineal.format.scan.ReadOptions;
 import io.lineal.storage.Store;
 import io.lineal.table.files.FileLister.ListedFile;
+import io.lineal.table.location.ExportVersions;
 import io.lineal.table.location.TableDefinition;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ public final class FileTable implements Catalog.Table {
   private final Map<List<DirectoryFiles>, FileList> filesBySelection = new HashMap<>();
 
   private final Map<Integer, Catalog.ColumnStatistics> statisticsByColumn = new HashMap<>();
+  private @Nullable ScannedExports exports;
   private SchemaGuesses guesses;
   private Map<String, String> scanOptions;
 
@@ -173,9 +176,8 @@ public final class FileTable implements Catalog.Table {
   }
 
   /** Gives every scan the options that name the exports which it reads. */
-  public void pinExports(Map<String, String> exportOptions) {
-    scanOptions = new TreeMap<>(scanOptions);
-    scanOptions.putAll(exportOptions);
+  public void pinExports(ExportVersions versions) {
+    exports = new ScannedExports(versions, listing);
   }
 
   /** Makes every scan fail on a column outside the sample, unless an option says otherwise. */
@@ -278,16 +280,21 @@ public final class FileTable implements Catalog.Table {
 
   @Override
   public TableScan planScan(List<Integer> columns, @Nullable Expression pruningPredicate) {
-    List<DirectoryFiles> selection =
-        listing.loadFiles(
-            path -> BoundsPruner.mayMatchPartition(pruningPredicate, schema, getValues(path)));
+    Predicate<Map<String, Expression.Literal>> filter =
+        values -> BoundsPruner.mayMatchPartition(pruningPredicate, schema, values);
+    List<DirectoryFiles> selection = listing.loadFiles(path -> filter.test(getValues(path)));
     FileList files = filesBySelection.computeIfAbsent(selection, this::pinFiles);
+    Map<String, String> options = new TreeMap<>(scanOptions);
+    if (exports != null) {
+      options.putAll(
+          exports.createScanOptions(selection, partitions.getNames(), this::getValues, filter));
+    }
     return new TableScan(
         name,
         String.join(",", patterns),
         null,
         format,
-        scanOptions,
+        options,
         schema,
         Map.of(),
         files,

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -17,11 +18,11 @@ import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.jspecify.annotations.Nullable;
 
-/** Imported files have no field ids, so a scan matches their columns by the fields' names. */
+/** Imported files have no field ids, so a scan matches their columns by the mapped names. */
 public final class NameMappings {
   private NameMappings() {}
 
-  /** Refuses a schema in which a rename has broken the match. */
+  /** Refuses a schema in which a field's name is mapped to another field, or to none. */
   public static void checkReadable(String name, TableMetadata table, Schema schema) {
     Map<Integer, String> problems = findProblems(table, schema);
     if (!problems.isEmpty()) {
@@ -57,13 +58,26 @@ public final class NameMappings {
                     field.fieldId(),
                     "the name of column %s, in another letter case, to another column of imported files"
                         .formatted(path));
-              } else if (mapped != null && !mapped.names().equals(Set.of(field.name()))) {
+              } else if (mapped != null && !mapped.names().contains(field.name())) {
                 problems.put(
                     field.fieldId(),
                     "column %s of imported files to the names %s".formatted(path, mapped.names()));
               }
             });
     return problems;
+  }
+
+  /** Returns all names of each field that has several, as after a rename, by its id. */
+  public static Map<Integer, Set<String>> indexAliases(TableMetadata table, Schema schema) {
+    NameMapping mapping = findMapping(table);
+    Map<Integer, Set<String>> namesById = new TreeMap<>();
+    for (int id : IcebergSchemas.getFieldIds(schema).values()) {
+      MappedField mapped = mapping == null ? null : mapping.find(id);
+      if (mapped != null && mapped.names().size() > 1) {
+        namesById.put(id, new TreeSet<>(mapped.names()));
+      }
+    }
+    return namesById;
   }
 
   /** Returns the fields that have the name of an earlier one, as after CREATE OR REPLACE. */

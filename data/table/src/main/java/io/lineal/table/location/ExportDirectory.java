@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The destination of an export. A hidden Iceberg table beside it stages its files. */
 public record ExportDirectory(Store store, String uri) {
@@ -32,6 +33,22 @@ public record ExportDirectory(Store store, String uri) {
   /** Spark's uncommitted files, and the staging table of an export to one partition. */
   private static final Pattern WORK_DIRECTORY_NAME =
       Pattern.compile("(?s)_temporary|" + STAGING_PREFIX + ".*%3D.*");
+
+  private static final Pattern FILE_NAME = Pattern.compile("part-\\d{5,}-(\\p{XDigit}{16})\\..+");
+
+  /** Returns null unless the file is named like that of an export. */
+  public static @Nullable String findExportId(String fileUri) {
+    Matcher name = FILE_NAME.matcher(Uris.getFileName(fileUri));
+    return name.matches() ? name.group(1) : null;
+  }
+
+  public static boolean isStagingUri(String uri) {
+    return Uris.getFileName(uri).startsWith(STAGING_PREFIX);
+  }
+
+  public static ExportDirectory openDestination(Store store, String stagingUri) {
+    return new ExportDirectory(store, listStagingAndDestination(stagingUri + "/").getLast());
+  }
 
   /** Returns whether {@code target} is the staging table of an export. */
   public static boolean isExport(Store store, TableTarget target) {

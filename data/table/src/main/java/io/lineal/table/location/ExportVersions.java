@@ -1,101 +1,226 @@
 package io.lineal.table.location;
 
 import com.google.common.primitives.Longs;
-import io.lineal.core.table.TableScan;
+import io.lineal.core.table.ExportOptions;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.OptionalAccess;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the exports that a read of plain files observes, which makes it a read of a version. */
 public final class ExportVersions {
-  /** In a staging table: has the object PATH/_export for each exported partition PATH. */
-  private static final String NESTED_DIRECTORY = "/metadata/_lineal-nested";
+  private static final String PATTERN_SEPARATOR = "\0";
 
-  private static final String ENTRY_NAME = "/_export";
+  private final Store store;
+  private final List<String> patterns;
 
-  private ExportVersions() {}
+  /** By directory: the number of the last export that was published before the listing. */
+  private final Map<String, Long> numbers = new TreeMap<>();
+
+  /** The pinned directories that only a registry has named. */
+  private final Set<String> partitionUris = new HashSet<>();
+
+  private final Map<String, ExportRegistry> registries = new TreeMap<>();
+  private final Map<String, String> searchOptions = new TreeMap<>();
+
+  /** By directory: the names N-ID of the later exports that may have revealed files. */
+  private final Map<String, List<String>> startedNames = new HashMap<>();
 
   /**
-   * Returns the {@link TableScan#EXPORT_PREFIX} options for each directory whose export would
-   * change the files of {@code patterns}: their own, their parents and their partitions. Call it
-   * before the listing of those files.
+   * Pins the directories of {@code patterns}, their parents and their partitions. It must precede
+   * the listing of the files.
    */
-  public static Map<String, String> createScanOptions(Store store, List<String> patterns) {
-    List<ExportDirectory> directories =
-        patterns.stream()
+  public ExportVersions(Store store, List<String> patterns) {
+    this.store = store;
+    this.patterns = patterns.stream().map(ExportVersions::resolvePrefix).toList();
+    pinDirectories(
+        this.patterns.stream()
             .map(Globs::removeWildcardSegments)
-            .map(uri -> isFile(uri, patterns.size()) ? uri.substring(0, uri.lastIndexOf('/')) : uri)
+            .map(uri -> isFile(uri, patterns.size()) ? getDirectoryUri(uri) : uri)
+            .map(Globs::unescapeText)
+            .toList());
+  }
+
+  private static String resolvePrefix(String pattern) {
+    String prefix = Globs.removeWildcardSegments(pattern);
+    return isFile(prefix, 1)
+        ? resolvePrefix(getDirectoryUri(prefix)) + pattern.substring(prefix.lastIndexOf('/'))
+        : Globs.escapeText(TableLocations.resolveLinks(Globs.unescapeText(prefix)))
+            + pattern.substring(prefix.length());
+  }
+
+  private void pinDirectories(List<String> uris) {
+    List<ExportDirectory> directories =
+        uris.stream()
             .distinct()
-            .map(
-                uri ->
-                    new ExportDirectory(
-                        store, TableLocations.resolveLinks(Globs.unescapeText(uri))))
+            .map(uri -> new ExportDirectory(store, uri))
             .filter(ExportDirectory::isBelowRoot)
             .toList();
-    Map<String, String> options = new TreeMap<>();
-    Map<String, BackgroundRequest<Long>> numbers = new TreeMap<>();
-    Consumer<ExportDirectory> startRequest =
-        directory ->
-            numbers.computeIfAbsent(
-                directory.getStagingUri(),
-                uri -> BackgroundRequest.start(uri, () -> findPublishedNumber(directory)));
-    List<BackgroundRequest<List<ExportDirectory>>> listings = new ArrayList<>();
-    for (ExportDirectory directory : directories) {
-      options.put(TableScan.NESTED_EXPORTS_PREFIX + directory.getStagingUri(), "true");
-      startRequest.accept(directory);
-      directory.listParents().forEach(startRequest);
-      listings.add(
-          BackgroundRequest.start(directory.uri(), () -> listNestedDirectories(directory)));
+    Map<String, BackgroundRequest<ExportRegistry>> listings =
+        startRequests(directories, ExportRegistry::new);
+    pinNumbers(
+        directories.stream()
+            .flatMap(own -> Stream.concat(Stream.of(own), own.listParents().stream()))
+            .toList());
+    listings.forEach((uri, listing) -> registries.put(uri, listing.awaitResult()));
+    List<ExportDirectory> partitions =
+        listings.values().stream()
+            .flatMap(listing -> listing.awaitResult().listPartitions().stream())
+            .filter(partition -> !numbers.containsKey(partition.uri()))
+            .toList();
+    partitions.forEach(partition -> partitionUris.add(partition.uri()));
+    pinNumbers(partitions);
+  }
+
+  private void pinNumbers(List<ExportDirectory> directories) {
+    startRequests(directories, ExportVersions::findPublishedNumber)
+        .forEach((uri, number) -> numbers.putIfAbsent(uri, number.awaitResult()));
+  }
+
+  /**
+   * Follows the listing. {@code exportedUris} are the listed directories that have an export's
+   * file. One that is not pinned yet is below a wildcard or is a subdirectory, like its siblings.
+   */
+  public void pinListedDirectories(Collection<String> exportedUris) {
+    List<ExportDirectory> exported =
+        exportedUris.stream()
+            .map(uri -> new ExportDirectory(store, TableLocations.resolveLinks(uri)))
+            .toList();
+    List<String> siblingUris = new ArrayList<>();
+    for (String parentUri :
+        exported.stream()
+            .map(own -> own.listParents().isEmpty() ? own : own.listParents().getLast())
+            .filter(root -> !numbers.containsKey(root.uri()))
+            .map(root -> getDirectoryUri(root.uri()))
+            .distinct()
+            .toList()) {
+      String text = String.join(PATTERN_SEPARATOR, patterns);
+      searchOptions.put(ExportOptions.SIBLINGS_PREFIX + parentUri, text);
+      listSiblings(store, parentUri, text).forEach(sibling -> siblingUris.add(sibling.uri()));
     }
-    listings.forEach(listing -> listing.awaitResult().forEach(startRequest));
+    pinDirectories(siblingUris);
+    // The epoch must include each export whose files are listed.
+    Set<ExportDirectory> parents = new HashSet<>();
+    exported.forEach(directory -> parents.addAll(directory.listParents()));
+    parents.removeIf(parent -> !registries.containsKey(parent.uri()));
+    startRequests(parents, ExportRegistry::new)
+        .forEach((uri, listing) -> registries.put(uri, listing.awaitResult()));
+    registries.values().stream()
+        .flatMap(registry -> registry.listPartitions().stream())
+        .filter(partition -> numbers.putIfAbsent(partition.uri(), 0L) == null)
+        .forEach(partition -> partitionUris.add(partition.uri()));
+  }
+
+  public boolean hasPartitions() {
+    return !partitionUris.isEmpty();
+  }
+
+  /**
+   * Returns the {@link ExportOptions} of one scan.
+   *
+   * @param idsByDirectory the export ids in the names of the scanned files
+   * @param isPruned tests whether the scan's filter rejects all rows below a directory
+   */
+  public synchronized Map<String, String> createScanOptions(
+      Map<String, Set<String>> idsByDirectory, Predicate<String> isPruned) {
+    Map<String, Long> observedNumbers = findRevealedNumbers(idsByDirectory);
+    Map<String, String> options = new TreeMap<>(searchOptions);
     numbers.forEach(
-        (uri, number) ->
-            options.put(TableScan.EXPORT_PREFIX + uri, number.awaitResult().toString()));
+        (uri, number) -> {
+          boolean isPartition = partitionUris.contains(uri);
+          options.put(
+              (isPartition ? ExportOptions.PARTITION_PREFIX : ExportOptions.NUMBER_PREFIX)
+                  + new ExportDirectory(store, uri).getStagingUri(),
+              isPartition && isPruned.test(uri)
+                  ? ExportOptions.PRUNED
+                  : observedNumbers.getOrDefault(uri, number).toString());
+        });
+    registries.forEach(
+        (uri, registry) ->
+            options.put(
+                ExportOptions.EPOCH_PREFIX + new ExportDirectory(store, uri).getStagingUri(),
+                Long.toString(registry.getEpoch())));
     return options;
   }
 
-  /** Lets the readers of each parent of {@code destination} find its staging table. */
-  public static void registerInParents(ExportDirectory destination) {
-    for (ExportDirectory parent : destination.listParents()) {
-      String uri =
-          parent.getStagingUri()
-              + NESTED_DIRECTORY
-              + destination.uri().substring(parent.uri().length())
-              + ENTRY_NAME;
-      OptionalAccess.tryRun(() -> destination.store().putObject(uri, List.of()));
-    }
+  /** An export reveals its files before it is marked as published, and may be killed between. */
+  private Map<String, Long> findRevealedNumbers(Map<String, Set<String>> idsByDirectory) {
+    Map<ExportDirectory, Set<String>> idsByDestination = new HashMap<>();
+    idsByDirectory.forEach(
+        (uri, ids) -> {
+          ExportDirectory own = new ExportDirectory(store, TableLocations.resolveLinks(uri));
+          Stream.concat(Stream.of(own), own.listParents().stream())
+              .filter(destination -> numbers.containsKey(destination.uri()))
+              .forEach(
+                  destination ->
+                      idsByDestination
+                          .computeIfAbsent(destination, _ -> new HashSet<>())
+                          .addAll(ids));
+        });
+    startRequests(
+            idsByDestination.keySet().stream()
+                .filter(destination -> !startedNames.containsKey(destination.uri()))
+                .toList(),
+            destination -> listNames(store, destination.getStartMarkersUri()))
+        .forEach((uri, names) -> startedNames.put(uri, names.awaitResult()));
+    Map<String, Long> revealedNumbers = new HashMap<>(numbers);
+    idsByDestination.forEach(
+        (destination, ids) ->
+            Objects.requireNonNull(startedNames.get(destination.uri())).stream()
+                .map(name -> name.split("-", 2))
+                .filter(parts -> parts.length == 2 && ids.contains(parts[1]))
+                .flatMap(parts -> Stream.ofNullable(Longs.tryParse(parts[0])))
+                .forEach(number -> revealedNumbers.merge(destination.uri(), number, Math::max)));
+    return revealedNumbers;
   }
 
-  /** Returns the staging tables of the exported partitions below that of {@code stagingUri}. */
-  public static List<String> listNestedStagingUris(Store store, String stagingUri) {
-    String destinationUri = ExportDirectory.listStagingAndDestination(stagingUri + "/").getLast();
-    return listNestedDirectories(new ExportDirectory(store, destinationUri)).stream()
-        .map(ExportDirectory::getStagingUri)
-        .toList();
+  /** Returns the staging tables that an option with an epoch or with siblings leads to now. */
+  public static List<String> listStagingUris(Store store, String key, String value) {
+    List<ExportDirectory> directories =
+        key.startsWith(ExportOptions.EPOCH_PREFIX)
+            ? new ExportRegistry(
+                    ExportDirectory.openDestination(
+                        store, key.substring(ExportOptions.EPOCH_PREFIX.length())))
+                .listPartitions()
+            : listSiblings(store, key.substring(ExportOptions.SIBLINGS_PREFIX.length()), value);
+    return directories.stream().map(ExportDirectory::getStagingUri).toList();
   }
 
-  private static List<ExportDirectory> listNestedDirectories(ExportDirectory parent) {
-    String registryUri = parent.getStagingUri() + NESTED_DIRECTORY;
-    return streamObjectUris(parent.store(), registryUri)
-        .filter(uri -> uri.endsWith(ENTRY_NAME))
-        .map(uri -> uri.substring(registryUri.length(), uri.length() - ENTRY_NAME.length()))
-        .map(path -> new ExportDirectory(parent.store(), parent.uri() + path))
-        .toList();
-  }
-
-  /** Credentials for a directory need not permit a listing beside it. */
-  private static Stream<String> streamObjectUris(Store store, String directoryUri) {
-    return OptionalAccess.<List<Store.ObjectInfo>>tryRead(() -> store.listObjects(directoryUri))
+  /** Returns the destinations in {@code parentUri} whose files {@code patternText} may denote. */
+  private static List<ExportDirectory> listSiblings(
+      Store store, String parentUri, String patternText) {
+    List<String> patterns = List.of(patternText.split(PATTERN_SEPARATOR, -1));
+    return OptionalAccess.<Store.DirectoryListing>tryRead(() -> store.listDirectory(parentUri))
         .stream()
-        .flatMap(List::stream)
-        .map(Store.ObjectInfo::uri);
+        .flatMap(listing -> listing.directoryUris().stream())
+        .filter(ExportDirectory::isStagingUri)
+        .map(uri -> ExportDirectory.openDestination(store, uri))
+        .filter(
+            sibling ->
+                patterns.stream().anyMatch(pattern -> Globs.mayOverlap(pattern, sibling.uri())))
+        .toList();
+  }
+
+  private static <T> Map<String, BackgroundRequest<T>> startRequests(
+      Collection<ExportDirectory> directories, Function<ExportDirectory, T> request) {
+    Map<String, BackgroundRequest<T>> requests = new TreeMap<>();
+    for (ExportDirectory directory : directories) {
+      requests.computeIfAbsent(
+          directory.uri(), uri -> BackgroundRequest.start(uri, () -> request.apply(directory)));
+    }
+    return requests;
   }
 
   /** A list of thousands of files must not cost a request for each. */
@@ -104,9 +229,19 @@ public final class ExportVersions {
     return name.matches("part-\\d+-.*") || (patternCount > 16 && name.matches("[^=]+\\.\\w+"));
   }
 
+  private static String getDirectoryUri(String uri) {
+    return uri.substring(0, uri.lastIndexOf('/'));
+  }
+
+  private static List<String> listNames(Store store, String directoryUri) {
+    return ExportRegistry.listObjectUris(store, directoryUri).stream()
+        .map(Uris::getFileName)
+        .toList();
+  }
+
   private static long findPublishedNumber(ExportDirectory directory) {
-    return streamObjectUris(directory.store(), directory.getMarkersUri())
-        .flatMap(uri -> Stream.ofNullable(Longs.tryParse(Uris.getFileName(uri))))
+    return listNames(directory.store(), directory.getMarkersUri()).stream()
+        .flatMap(name -> Stream.ofNullable(Longs.tryParse(name)))
         .reduce(0L, Math::max);
   }
 }

@@ -9,6 +9,8 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Glob syntax: {@code * ? [a-z] {a,b}}, a segment of two asterisks, and backslash escapes. */
 public final class Globs {
@@ -54,6 +56,14 @@ public final class Globs {
       }
     }
     return true;
+  }
+
+  /** Returns whether {@code pattern} can denote something in {@code directory}, or a parent. */
+  static boolean mayOverlap(String pattern, String directory) {
+    int segmentCount = pattern.split("/", -1).length;
+    return mayBeWithin(
+        pattern,
+        Stream.of(directory.split("/", -1)).limit(segmentCount).collect(Collectors.joining("/")));
   }
 
   private static boolean matchesSegment(String segment, String name) {

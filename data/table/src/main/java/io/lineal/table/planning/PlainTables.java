@@ -79,7 +79,9 @@ final class PlainTables {
     Map<String, String> options = new TreeMap<>(definition.options());
     options.remove(SharedInputs.READER_OPTION);
     TableDefinition plain = new TableDefinition(definition.path(), options);
-    Map<String, String> exportOptions = ExportVersions.createScanOptions(store, plain.getUris());
+    // A job's commit uses the versions of its first plan.
+    ExportVersions exports =
+        pinnedVersions == null ? new ExportVersions(store, plain.getUris()) : null;
     Supplier<TableListing> lister = () -> listFiles(name, plain);
     StoredListing stored =
         inputs.loadReaderListing(
@@ -99,8 +101,8 @@ final class PlainTables {
     FileTable table =
         openFiles(
             name, plain, isDirectory, version, files, stored == null ? null : stored.sample());
-    if (table != null) {
-      table.pinExports(exportOptions);
+    if (table != null && exports != null) {
+      table.pinExports(exports);
     }
     if (table != null
         && "json".equals(options.get("format"))

@@ -280,6 +280,12 @@ public final class IcebergTable implements Catalog.Table {
         NameMappings.listUnmappedIds(table, schema).stream()
             .map(String::valueOf)
             .collect(Collectors.joining(",")));
+    NameMappings.indexAliases(table, schema)
+        .forEach(
+            (id, names) ->
+                options.put(
+                    TableScan.MAPPED_NAMES_PREFIX + id,
+                    String.join(TableScan.NAME_SEPARATOR, names)));
     options.values().removeIf(String::isEmpty);
     if (catalogUrl != null) {
       options.put(TableScan.CATALOG_URL, catalogUrl);

@@ -186,39 +186,67 @@ class ColumnIdentityTest extends CatalogFixture {
     assertThat(readRows("TABLE t.branch_b")).containsExactly("3|null");
   }
 
+  /** Spark 4.1 with Iceberg 1.12 returns the same values. */
+  @Test
+  void renamedColumnsKeepTheirImportedValues() throws IOException {
+    importExport(
+        "id INT, price INT, s STRUCT<a: INT, b: INT>, l ARRAY<STRUCT<x: INT>>",
+        "10 price, 3 id, named_struct('a', 1, 'b', 2) s, array(named_struct('x', 7)) l");
+    runJob("ALTER TABLE t CREATE TAG old; INSERT INTO t (id, price) VALUES (4, 20)");
+
+    runJob(
+        """
+        ALTER TABLE t RENAME COLUMN price TO amount; ALTER TABLE t RENAME COLUMN s.a TO c;
+        ALTER TABLE t RENAME COLUMN s TO u; ALTER TABLE t RENAME COLUMN l.element.x TO y""");
+
+    assertThat(readRows("SELECT amount, id, u.c, u.b, l[0].y FROM t"))
+        .containsExactlyInAnyOrder("10|3|1|2|7", "20|4|null|null|null");
+    assertThat(readRows("SELECT id FROM t WHERE amount = 10")).containsExactly("3");
+    assertThat(readRows("SELECT price, s.a FROM t VERSION AS OF 'old'")).containsExactly("10|1");
+    runJob("ALTER TABLE t RENAME COLUMN amount TO total; UPDATE t SET id = id + 1");
+    assertThat(readRows("SELECT total, id, u.c FROM t"))
+        .containsExactlyInAnyOrder("10|4|1", "20|5|null");
+  }
+
+  /** In Spark, the first two make the renamed column NULL. */
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ALTER TABLE t RENAME COLUMN price TO amount",
-        "ALTER TABLE t RENAME COLUMN price TO PRICE",
-        "ALTER TABLE t ADD COLUMN s STRUCT<a: INT>; ALTER TABLE t RENAME COLUMN s.a TO b",
+        "ALTER TABLE t RENAME COLUMN price TO amount; ALTER TABLE t ADD COLUMN price INT",
+        "ALTER TABLE t RENAME COLUMN price TO amount; ALTER TABLE t RENAME COLUMN cost TO price",
+        "ALTER TABLE t RENAME COLUMN price TO amount; ALTER TABLE t ADD COLUMN PRICE INT",
+        "ALTER TABLE t DROP COLUMN price; ALTER TABLE t RENAME COLUMN cost TO price",
         "ALTER TABLE t DROP COLUMN price; ALTER TABLE t ADD COLUMN PRICE INT"
       })
   void alterationThatWouldMakeImportedFilesUnreadableIsRefused(String statements)
       throws IOException {
     importExport();
 
-    assertFailure(statements, ErrorCode.TABLE_UNSUPPORTED, "would become unreadable");
+    assertFailure(statements, ErrorCode.TABLE_UNSUPPORTED, "rewrite those files");
     assertThat(readRows("SELECT price, cost FROM t")).containsExactly("10|3");
   }
 
   @Test
-  void rewrittenImportedFilesPermitARename() throws IOException {
+  void rewrittenImportedFilesPermitAReusedName() throws IOException {
     importExport();
 
     runJob("INSERT OVERWRITE t TABLE t");
     runJob(
-        "ALTER TABLE t UNSET TBLPROPERTIES ('schema.name-mapping.default'); ALTER TABLE t RENAME COLUMN price TO amount");
+        "ALTER TABLE t UNSET TBLPROPERTIES ('schema.name-mapping.default'); ALTER TABLE t RENAME COLUMN price TO amount; ALTER TABLE t RENAME COLUMN cost TO price");
 
-    assertThat(readRows("SELECT amount, cost FROM t")).containsExactly("10|3");
+    assertThat(readRows("SELECT amount, price FROM t")).containsExactly("10|3");
+  }
+
+  private void importExport() throws IOException {
+    importExport("cost INT, price INT", "10 price, 3 cost");
   }
 
   /** Does what Spark's add_files does. */
-  private void importExport() throws IOException {
+  private void importExport(String columns, String values) throws IOException {
     Path export = directory.resolve("export-" + namespace);
     runJob(
-        "CREATE TABLE t (cost INT, price INT); INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT 10 price, 3 cost"
-            .formatted(export));
+        "CREATE TABLE t (%s); INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT %s"
+            .formatted(columns, export, values));
     Path path;
     try (Stream<Path> paths = Files.list(export)) {
       path = paths.filter(entry -> entry.toString().endsWith(".parquet")).findFirst().orElseThrow();

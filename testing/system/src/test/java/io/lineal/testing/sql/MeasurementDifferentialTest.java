@@ -84,6 +84,26 @@ class MeasurementDifferentialTest {
     compareQueries(random -> new EnrichmentQueryGenerator(random).generateQuery());
   }
 
+  @Test
+  void exportBesideTheScannedFilesPreventsNoRevision() throws Exception {
+    createTables(List.of("CREATE TABLE t AS SELECT range AS id FROM range(1000)"));
+    workers.forEach(Worker::close);
+    workers.clear();
+    String sql = "SELECT count(*) FROM (SELECT id FROM t GROUP BY id) JOIN t USING (id)";
+    JobRequest request =
+        new JobRequest(sql, Map.of(), null)
+            .withSettings(Map.of("plan.revisions", "always", "join.broadcast_threshold", "64"));
+    String jobId = leader.getJobService().submitJob(request).jobId();
+
+    store.putObject(
+        Uris.convertToUri(directory.resolve("warehouse/_lineal-export-t/_published/1")), List.of());
+    startWorkers();
+
+    JobStatus status = leader.getJobService().waitForJob(jobId, TIMEOUT);
+    assertThat(status.state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(status.timeline()).noneMatch(event -> event.message().contains("has failed"));
+  }
+
   private void createTables(List<String> statements) throws SQLException, IOException {
     try (ReferenceDatabase database = new ReferenceDatabase()) {
       for (String statement : statements) {

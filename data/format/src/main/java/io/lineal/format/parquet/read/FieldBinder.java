@@ -172,12 +172,13 @@ final class FieldBinder {
     if (id == null && scan.isUnmapped(path)) {
       return null;
     }
+    List<String> names = scan.listMappedNames(path, name);
     List<FileField> matches =
         candidates.stream()
             .filter(
                 field ->
                     id == null
-                        ? field.getName().equalsIgnoreCase(name)
+                        ? names.stream().anyMatch(field.getName()::equalsIgnoreCase)
                         : field.element().isSetField_id() && field.element().getField_id() == id)
             .filter(field -> field.streamLeaves().findAny().isPresent())
             .toList();
