@@ -14,16 +14,11 @@ import org.jspecify.annotations.Nullable;
  * including all invalid ones, go through that class.
  */
 final class UrlParts {
-  private static final int PLAIN = 1;
-  private static final int HEX_DIGIT = 2;
-
-  /** The classes of each byte. */
-  private static final byte[] FLAGS = new byte[256];
+  private static final boolean[] IS_PLAIN = new boolean[256];
 
   static {
     for (int i = 0; i < 128; i++) {
-      boolean isPlain = Character.isLetterOrDigit(i) || "-_.!~*'();/:@&=+$,".indexOf(i) >= 0;
-      FLAGS[i] = (byte) ((isPlain ? PLAIN : 0) | (HexFormat.isHexDigit(i) ? HEX_DIGIT : 0));
+      IS_PLAIN[i] = Character.isLetterOrDigit(i) || "-_.!~*'();/:@&=+$,".indexOf(i) >= 0;
     }
   }
 
@@ -139,25 +134,13 @@ final class UrlParts {
 
   private static int skipPlainText(byte[] bytes, int start, int end) {
     for (int i = start; i < end; i++) {
-      // One branch for eight bytes. A word with another character is checked byte by byte.
-      for (; i + Long.BYTES <= end; i += Long.BYTES) {
-        int flags = PLAIN;
-        for (int offset = 0; offset < Long.BYTES; offset++) {
-          flags &= FLAGS[bytes[i + offset] & 0xff];
-        }
-        if (flags == 0) {
-          break;
-        }
-      }
-      while (i < end && (FLAGS[bytes[i] & 0xff] & PLAIN) != 0) {
-        i++;
-      }
-      if (i + 2 >= end
-          || bytes[i] != '%'
-          || (FLAGS[bytes[i + 1] & 0xff] & FLAGS[bytes[i + 2] & 0xff] & HEX_DIGIT) == 0) {
+      if (!IS_PLAIN[bytes[i] & 0xff]
+          && !(bytes[i] == '%'
+              && i + 2 < end
+              && HexFormat.isHexDigit(bytes[i + 1])
+              && HexFormat.isHexDigit(bytes[i + 2]))) {
         return i;
       }
-      i += 2;
     }
     return end;
   }

@@ -59,7 +59,13 @@ public final class RowSource {
     /** {@code usedColumns} are those that the operators above {@code node} read. */
     boolean matchNode(
         LogicalNode node, Set<ColumnReference> usedColumns, int depth, boolean isSelected) {
-      SourceSelection selection = SourceSelection.matchOperator(node, registry, factory);
+      SourceSelection ranks =
+          node instanceof Filter filter ? SourceSelection.matchRank(filter) : null;
+      if (ranks != null) {
+        selections.put(node.getInputs().getFirst(), ranks);
+      }
+      SourceSelection selection =
+          selections.getOrDefault(node, SourceSelection.matchOperator(node, registry, factory));
       boolean isRepeatable =
           switch (node) {
             case Scan _, Filter _, Project _, Union _ -> !Plans.hasVolatileCall(node);

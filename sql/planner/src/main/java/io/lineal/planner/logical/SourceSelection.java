@@ -6,10 +6,12 @@ import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.TopN;
+import io.lineal.planner.logical.LogicalNode.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,9 @@ public record SourceSelection(
     /** Any, since the operator's result may depend on the order of its input. */
     ANY_TIE,
     /** The first by the values of the other columns, as in ROW_NUMBER. */
-    ORDERED_TIES
+    ORDERED_TIES,
+    /** All, as in RANK. */
+    ALL_TIES
   }
 
   /**
@@ -60,6 +64,31 @@ public record SourceSelection(
     };
   }
 
+  /** Returns null unless {@code filter} keeps only the rows with rank 1 in the window below it. */
+  static @Nullable SourceSelection matchRank(Filter filter) {
+    if (!(filter.input() instanceof Window window)
+        || window.partitionKeys().isEmpty()
+        || window.functions().size() != 1) {
+      return null;
+    }
+    WindowFunction call = window.functions().getFirst();
+    List<Expression> operands = List.of(call.column(), Expressions.createInt(1));
+    Expression first = filter.conjuncts().getFirst();
+    return Set.of("rank", "dense_rank").contains(call.name())
+            && (Expressions.isCall(first, "=") || Expressions.isCall(first, "<="))
+            && Expressions.getArguments(first).equals(operands)
+        ? new SourceSelection(
+            Kind.ALL_TIES,
+            window.input(),
+            window.partitionKeys(),
+            window.orderings(),
+            1,
+            Lists.append(
+                Assignment.createIdentities(window.input().getColumns()),
+                new Assignment(call.column(), operands.getLast())))
+        : null;
+  }
+
   private static @Nullable SourceSelection matchAggregate(
       Aggregate aggregate, ColumnRegistry registry, ExpressionFactory factory) {
     List<Assignment> outputs = new ArrayList<>();
@@ -78,7 +107,9 @@ public record SourceSelection(
       outputs.add(new Assignment(call.column(), value));
     }
     orderings = Lists.removeDuplicates(orderings);
-    if (orderings.size() > 1) {
+    // No order of a group's rows makes one of several both the first and the last.
+    List<String> names = Lists.map(aggregate.aggregations(), call -> call.signature().name());
+    if (orderings.size() > 1 || names.containsAll(List.of("first", "last"))) {
       return null;
     }
     // A DISTINCT below a seeded draw gives each group the least key of its rows.
@@ -117,7 +148,7 @@ public record SourceSelection(
     }
     ColumnReference value = call.arguments().getFirst();
     ColumnReference key = call.arguments().getLast();
-    if (name.equals("first")) {
+    if (name.equals("first") || name.equals("last")) {
       return call.arguments().size() == 1 ? value : null;
     }
     boolean isByKey = name.equals("min_by") || name.equals("max_by");

@@ -145,6 +145,14 @@ record Fragment(
         columns);
   }
 
+  /** Checks that the two rows of each of {@code pairs} have equal {@code values}. */
+  Fragment addDuplicateCheck(Fragment pairs, List<? extends Expression> values) {
+    List<Expression> digest =
+        Expressions.createDigest(Lists.map(values, value -> bindExpression(value, columns)));
+    return withRoot(
+        new PlanNode.DuplicateCheck(root, pairs.root, digest, root.outputTypes()), columns);
+  }
+
   Fragment addTraits(StageTraits added) {
     return new Fragment(root, columns, distribution, taskCount, traits.combine(added));
   }

@@ -6,6 +6,7 @@ import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.settings.PlannerSettings.SpeculationMode;
+import io.lineal.core.table.RowIds;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;
@@ -22,6 +23,7 @@ import io.lineal.planner.stage.SourceReader.DroppedRows;
 import io.lineal.planner.statistics.Estimate;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Finds the rows of a row source that are not among the first k of their key. It shuffles only the
@@ -42,6 +44,10 @@ import java.util.Map;
  * See journal/row-sources.md.
  */
 final class RankingPlanner {
+  // The pairs within one in this many scan tasks are compared at once, for at most 64 tasks.
+  private static final int MIN_SAMPLE_STRIDE = 16;
+  private static final int MAX_SAMPLED_TASK_COUNT = 64;
+
   private final StageContext context;
   private final SourceReader reader;
   private final SourceSelection selection;
@@ -58,9 +64,10 @@ final class RankingPlanner {
   private final ColumnReference groupId;
   private final WindowFunction rank;
 
-  // The output of the ranking stage has the row id and these three columns.
+  // The output of the ranking stage has the row id and these columns.
   private final ColumnReference pairId;
   private final ColumnReference isDropped;
+  private final ColumnReference isSampledPair;
 
   /** One more than the rows of its key that precede a candidate for certain; NULL in other rows. */
   private final ColumnReference candidateRank;
@@ -89,6 +96,7 @@ final class RankingPlanner {
     rank = WindowFunction.createRank(registry);
     pairId = registry.createAlias(rowId);
     isDropped = registry.createColumn("", DataType.BOOLEAN, List.of());
+    isSampledPair = registry.createColumn("", DataType.BOOLEAN, List.of());
     candidateRank = registry.createAlias(rank.column());
   }
 
@@ -114,7 +122,7 @@ final class RankingPlanner {
               listed.columns());
     }
     Fragment stored = reader.returnIds(listed, selection);
-    Fragment winners = findWinners(readNonNull(stored, candidateRank));
+    Fragment winners = findWinners(stored);
     Fragment losers =
         joinRows(
             JoinKind.ANTI,
@@ -205,10 +213,12 @@ final class RankingPlanner {
   private Fragment rankRows(Fragment rows) {
     WindowFunction lastPosition = WindowFunction.createPeerCount(context.registry());
     List<Ordering> orderings =
-        tieColumns.isEmpty() ? appendRowId(selection.orderings()) : selection.orderings();
+        tieColumns.isEmpty() ? breakLastTies(selection.orderings()) : selection.orderings();
     Expression exceedsLimit =
-        Expressions.createPredicate(
-            ">", lastPosition.column(), Expressions.createBigint(selection.limit()));
+        tieColumns.isEmpty()
+            ? Expressions.createPredicate("not", isRankWithinLimit())
+            : Expressions.createPredicate(
+                ">", lastPosition.column(), Expressions.createBigint(selection.limit()));
     return addWindow(rows, List.of(groupId), orderings, rank, lastPosition)
         .addFilter(Expressions.createPredicate("or", exceedsLimit, isSpread))
         .selectColumns(List.of(rowId, groupId, isSpread, rank.column()));
@@ -228,6 +238,7 @@ final class RankingPlanner {
             new Assignment(rowId, rowId),
             new Assignment(pairId, Expressions.createNull(pairId.type())),
             new Assignment(isDropped, Expressions.TRUE),
+            new Assignment(isSampledPair, Expressions.FALSE),
             new Assignment(candidateRank, Expressions.createIf(isRankWithinLimit(), globalRank))));
   }
 
@@ -250,25 +261,66 @@ final class RankingPlanner {
         Expressions.createIf(
             Expressions.createPredicate("and", isSpread, isRankWithinLimit()),
             Expressions.createInt(1));
+    Expression isSampled =
+        Expressions.createPredicate(
+            "and", isInSampledTask(rowId), isInSampledTask(firstId.column()));
+    Expression isListed = Expressions.createPredicate("or", isLate, isSpread);
+    Expression noRank = Expressions.createNull(DataType.INT);
     return addWindow(
             ranked, List.of(groupId, rank.column()), appendRowId(List.of()), tiePosition, firstId)
         .addExpand(
             List.of(
-                List.of(
-                    rowId, pair, Expressions.createPredicate("or", isLate, isSpread), spreadRank),
-                List.of(
-                    firstId.column(),
-                    pair,
-                    Expressions.FALSE,
-                    Expressions.createNull(DataType.INT))),
-            List.of(rowId, pairId, isDropped, candidateRank))
+                List.of(rowId, pair, isListed, isSampled, spreadRank),
+                List.of(firstId.column(), pair, Expressions.FALSE, isSampled, noRank)),
+            List.of(rowId, pairId, isDropped, isSampledPair, candidateRank))
         .addFilter(
             Expressions.createPredicate(
                 "or", isDropped, Expressions.createPredicate("is_not_null", pairId)));
   }
 
+  private Expression isInSampledTask(ColumnReference id) {
+    int stride =
+        Math.max(
+            MIN_SAMPLE_STRIDE, reader.getTaskCount().getEstimatedCount() / MAX_SAMPLED_TASK_COUNT);
+    Expression offset =
+        Expressions.createCall(
+            "%", id.type(), id, Expressions.createBigint(RowIds.createId(stride, 0)));
+    return Expressions.createPredicate(
+        "<", offset, Expressions.createBigint(RowIds.createId(1, 0)));
+  }
+
+  /**
+   * Returns no row, but compares the sampled pairs. If many tied rows differ, that refutes the
+   * speculation before any later stage has run.
+   */
+  private PlanNode checkSampledPairs(Fragment stored, List<ColumnReference> columns) {
+    Supplier<Fragment> readPairs =
+        () ->
+            stored
+                .selectColumns(List.of(rowId, pairId, isSampledPair))
+                .addFilter(isSampledPair)
+                .addFilter(Expressions.createPredicate("is_not_null", pairId))
+                .selectColumns(List.of(rowId, pairId));
+    Fragment rows =
+        reader
+            .lookUpRows(
+                readPairs.get(),
+                rowId,
+                selection.input(),
+                Assignment.createIdentities(tieColumns),
+                true)
+            .selectColumns(Lists.append(tieColumns, rowId));
+    return rows.addDuplicateCheck(readPairs.get(), tieColumns)
+        .addFilter(Expressions.FALSE)
+        .addProject(
+            Lists.map(
+                columns, column -> new Assignment(column, Expressions.createNull(column.type()))))
+        .root();
+  }
+
   /** Returns the ids of the candidates that are within the limit, in their scan's task. */
-  private Fragment findWinners(Fragment candidates) {
+  private Fragment findWinners(Fragment stored) {
+    Fragment candidates = readNonNull(stored, candidateRank);
     List<Assignment> signs =
         Ordering.assignZeroSigns(
             Lists.filter(selection.input().getColumns(), tieColumns::contains),
@@ -282,6 +334,10 @@ final class RankingPlanner {
             .lookUpRows(
                 candidates, rowId, selection.input(), Assignment.createIdentities(values), isRare)
             .addColumns(signs);
+    if (isSpeculative()) {
+      List<PlanNode> inputs = List.of(checkSampledPairs(stored, rows.columns()), rows.root());
+      rows = rows.withRoot(new PlanNode.Union(inputs, rows.root().outputTypes()), rows.columns());
+    }
     // A task without candidates does not scan.
     if (isRare) {
       rows = rows.withTraits(candidates.traits()).addStep("look up ties");
@@ -290,24 +346,28 @@ final class RankingPlanner {
         Lists.concat(tieColumns, Lists.map(signs, Assignment::column));
     List<Ordering> orderings =
         Lists.concat(selection.orderings(), Lists.map(laterKeys, Ordering::createAscending));
-    ColumnReference position = createRowNumber().column();
-    TopN top =
-        new TopN(
-            rows.toPlaceholder(),
-            selection.keys(),
-            appendRowId(orderings),
-            selection.limit(),
-            position);
+    Fragment numbered = numberCandidates(rows, breakLastTies(orderings));
     Fragment winners =
         context
-            .raiseWorstCase(
-                new WindowPlanner(context).addTopN(rows, top, selection.keys()),
-                context.estimateMaxSize(selection.input()).getByteCount())
-            .addFilter(isWithinLimit(candidateRank, position))
+            .raiseWorstCase(numbered, context.estimateMaxSize(selection.input()).getByteCount())
+            .addFilter(isWithinLimit(candidateRank, numbered.columns().getLast()))
             .selectColumns(List.of(rowId));
     return reader
         .returnIds(winners, selection)
         .addProject(List.of(new Assignment(context.registry().createAlias(rowId), rowId)));
+  }
+
+  /** Appends each row's position among the candidates of its key, and may omit the later ones. */
+  private Fragment numberCandidates(Fragment rows, List<Ordering> orderings) {
+    List<ColumnReference> keys = selection.keys();
+    if (selection.kind() == SourceSelection.Kind.ALL_TIES) {
+      Fragment shuffled = context.graph().shuffleByHash(rows, keys, new Estimate(1, Map.of()));
+      return addWindow(shuffled, keys, orderings, WindowFunction.createRank(context.registry()));
+    }
+    TopN top =
+        new TopN(
+            rows.toPlaceholder(), keys, orderings, selection.limit(), createRowNumber().column());
+    return new WindowPlanner(context).addTopN(rows, top, keys);
   }
 
   /** Both {@code rank} and {@code tiePosition}, the position among the peers, start at 1. */
@@ -331,6 +391,10 @@ final class RankingPlanner {
       WindowFunction... calls) {
     return new WindowPlanner(context)
         .addWindow(input, new Window(input.toPlaceholder(), keys, orderings, List.of(calls)));
+  }
+
+  private List<Ordering> breakLastTies(List<Ordering> orderings) {
+    return selection.kind() == SourceSelection.Kind.ALL_TIES ? orderings : appendRowId(orderings);
   }
 
   private List<Ordering> appendRowId(List<Ordering> orderings) {

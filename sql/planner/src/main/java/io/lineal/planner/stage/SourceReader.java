@@ -414,15 +414,7 @@ final class SourceReader {
     Fragment rows =
         readNode(selection.input(), Lists.concat(columns, Expressions.getColumns(values)), pass);
     if (pairs != null) {
-      List<ColumnReference> layout = rows.columns();
-      List<Expression> digest =
-          Expressions.createDigest(
-              Lists.map(values, value -> Fragment.bindExpression(value, layout)));
-      rows =
-          rows.withRoot(
-              new PlanNode.DuplicateCheck(
-                  rows.root(), pairs.root(), digest, rows.root().outputTypes()),
-              layout);
+      rows = rows.addDuplicateCheck(pairs, values);
     }
     Fragment ids = dropped.ids();
     if (ids == null) {

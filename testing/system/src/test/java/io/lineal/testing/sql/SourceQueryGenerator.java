@@ -74,11 +74,15 @@ final class SourceQueryGenerator {
 
   /** Returns a deduplication by a random spelling, without anything above it. */
   String generateSelection(String input, String keys) {
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(9)) {
       case 0, 1 -> "SELECT DISTINCT * FROM (%s)".formatted(input);
       case 2 ->
           "SELECT * EXCEPT (n) FROM (SELECT DISTINCT *, %s AS n FROM (%s))"
               .formatted(chooseText("length(url)", "string(cost)", "int(amount)"), input);
+      case 4 ->
+          "SELECT * FROM (%s) QUALIFY %s() OVER (PARTITION BY %s ORDER BY %s) = 1"
+              .formatted(
+                  input, chooseText("rank", "dense_rank"), keys, chooseText("ts", "cost DESC"));
       case 3 -> "TABLE DATAFRAME($1 = query()((%s)), $2 = deduplicate($1)('id'))".formatted(input);
       default ->
           "SELECT * FROM (%s) QUALIFY row_number() OVER (PARTITION BY %s ORDER BY %s) %s"
@@ -137,10 +141,10 @@ final class SourceQueryGenerator {
   private String generateGroups(String input) {
     String key = "if(ts = 2, NULL, to_json(struct(url, string(cost), context, amount)))";
     return """
-        SELECT id, visitor, any_value(int(id %% 3)) AS ts, %1$s(url, k) AS url, %1$s(cost, k) AS cost,
+        SELECT id, visitor, %4$s(int(id %% 3)) AS ts, %1$s(url, k) AS url, %1$s(cost, k) AS cost,
           %1$s(context, k) AS context, %1$s(amount, k) AS amount
         FROM (SELECT *, %2$s AS k FROM (%3$s)) GROUP BY id, visitor"""
-        .formatted(chooseText("max_by", "min_by"), key, input);
+        .formatted(chooseText("max_by", "min_by"), key, input, chooseText("any_value", "last"));
   }
 
   String chooseText(String... choices) {

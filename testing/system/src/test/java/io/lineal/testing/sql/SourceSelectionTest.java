@@ -75,6 +75,18 @@ class SourceSelectionTest {
   }
 
   @Test
+  void manyUnequalTiesRefuteBeforeTheLaterStagesStart() {
+    warehouse.runJob(
+        "INSERT OVERWRITE clicks SELECT id DIV 2, 0, id % 10, '1', md5(string(id)) FROM range(20000)");
+
+    JobStatus status = runScript("INSERT OVERWRITE t " + ENRICHED, DEFERRED);
+
+    assertThat(isRefuted(status)).isTrue();
+    assertThat(status.stages().getLast().attemptCount()).isOne();
+    assertEagerPlanGivesTable(ENRICHED);
+  }
+
+  @Test
   void seededDrawsDoNotDependOnThePlan() {
     warehouse.runJob("INSERT INTO clicks SELECT * FROM clicks WHERE id % 3 = 0");
     String query = "SELECT *, if(n = 1, rand(7), 0) AS draw FROM (%s)".formatted(ENRICHED);
