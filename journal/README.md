@@ -51,6 +51,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [idle-cluster](idle-cluster.md) | Few store requests without a slower takeover |
 | [named-tokens](named-tokens.md) | Roles and redaction |
 | [backup](backup.md) | A backup is the state of all directories at one instant |
+| [restore-counter](restore-counter.md) | A counter shows a partial restore, and an operator decides |
 
 ## Planning and execution
 

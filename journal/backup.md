@@ -28,4 +28,6 @@ The log, the exports and a REST catalog change all the time. They are read last 
 An idle local warehouse of 8,000 files took 5.7 to 7.9 s, against 5.7 to 7.5 s in 0.4.0 (three runs each). Beside transactions, drops, exports and expiry without a pause, 4 of 4 backups succeeded.
 A table with a lost file fails the backup. A table's files are checked without any clock.
 
+A restore of only some directories has no such instant; see [the restore counter](restore-counter.md).
+
 Not done: incremental backups. Use the bucket's versioning or replication for a large warehouse.

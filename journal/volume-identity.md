@@ -46,17 +46,7 @@ Outside remain the logged `Volume`, the choice of a job's roots (`OutputVolumes`
 
 ## A state directory that has vanished
 
-A coordinator that starts below an unknown, empty mount point begins a new cluster, and ran used keys again once their snapshots had expired. The only evidence that survives is beside the tables, so `ClusterMarkers` leaves the state directory's id there.
-
-| Option, judged by reasoning | Verdict |
-| --- | --- |
-| One owner per warehouse | Clusters share warehouses. The marker's name has the path of `--state` instead |
-| Refuse every write | Deleting a test cluster's directory would block its warehouse, although a job without a key has the same result on any cluster |
-| One marker per key | Refuses only the used keys, but needs an expiry and one more write per job |
-| `cluster-id` as the id | Backups omit it. They keep the put-if-absent probe |
-
-A job with a key costs one or two more reads. The marker is written at the submit, and a failure is only logged, because a leader that cannot write must accept the job to be replaced.
-A job that changes only the names of a REST catalog has no directory for a marker, which remains a known issue. The change meets restores, which keep the id (`RestoredStateTest`), REST catalogs, S3 warehouses and second clusters (`VanishedStateTest`).
+A coordinator that starts below an unknown, empty mount point begins a new cluster, and ran used keys again once their snapshots had expired. The only evidence that survives is beside the tables, so the [restore counter](restore-counter.md) covers this case too: an empty state is the oldest one.
 
 ## A final drop marker
 

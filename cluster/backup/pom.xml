@@ -16,10 +16,5 @@
       <artifactId>lineal-coordinator</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>io.lineal</groupId>
-      <artifactId>lineal-connect</artifactId>
-      <version>${project.version}</version>
-    </dependency>
   </dependencies>
 </project>

@@ -138,7 +138,6 @@ public final class Backup {
    * the time in which they must not change does not grow with the warehouse.
    */
   private Summary copyCut() {
-    List<String> markerUris = PendingJobMarkers.markJobs(store, sources);
     Listing earlier = lastListing;
     Set<String> volatileUris = sources.listVolatileDirectories(earlier);
     Listing before = addOtherTrees(new Listing(), volatileUris);
@@ -177,8 +176,7 @@ public final class Backup {
     if (catalog != null) {
       catalog.tablesByName().forEach(check::checkCatalogTable);
     }
-    return writer.finishBackup(
-        cut, unfinishedVersions, markerUris, catalog == null ? null : catalog.image());
+    return writer.finishBackup(cut, unfinishedVersions, catalog == null ? null : catalog.image());
   }
 
   private CatalogImage.@Nullable Loaded loadCatalog() {

@@ -13,25 +13,26 @@ import org.jspecify.annotations.Nullable;
  * The last object of a backup, without which it is incomplete.
  *
  * @param roots the URI of each copied directory, by a name such as "warehouse"
- * @param markerUris see {@link PendingJobMarkers}
  * @param catalog null unless the warehouse is a catalog service
  */
+@JsonIgnoreProperties("marker_uris") // Of format version 2.
 record BackupIndex(
     Map<String, String> roots,
     List<Part> parts,
     List<UnfinishedVersion> unfinishedVersions,
-    List<String> markerUris,
     @Nullable CatalogImage catalog) {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
-  /** Written by release 0.4.0. It has no unfinished versions, markers or catalog. */
-  static final int PREVIOUS_FORMAT_VERSION = 1;
+  /**
+   * The catalog of version 2, from release 0.4.1, has no counters. Version 1, from 0.4.0, has no
+   * unfinished versions and no catalog.
+   */
+  static final List<Integer> READABLE_VERSIONS = List.of(FORMAT_VERSION, 2, 1);
 
   static final String FILE_NAME = "backup.json";
 
   BackupIndex {
     unfinishedVersions = Objects.requireNonNullElse(unfinishedVersions, List.of());
-    markerUris = Objects.requireNonNullElse(markerUris, List.of());
   }
 
   /** A bounded part of the list of entries. */

@@ -66,7 +66,6 @@ final class BackupWriter {
   Backup.Summary finishBackup(
       BackupCut cut,
       List<BackupIndex.UnfinishedVersion> unfinishedVersions,
-      List<String> markerUris,
       @Nullable CatalogImage catalog) {
     store.deleteObjects(
         copiesByUri.keySet().stream()
@@ -91,7 +90,7 @@ final class BackupWriter {
                 .forEach(batch -> parts.add(writeManifest(root, batch))));
     byte[] index =
         StoredJson.encodeObject(
-            new BackupIndex(sources.roots(), parts, unfinishedVersions, markerUris, catalog));
+            new BackupIndex(sources.roots(), parts, unfinishedVersions, catalog));
     store.putObject(
         Uris.resolveUri(backupUri, BackupIndex.FILE_NAME),
         List.of(ByteBuffer.wrap(JsonEnvelope.wrapValue(BackupIndex.FORMAT_VERSION, index))));

@@ -1,15 +1,12 @@
 package io.lineal.backup;
 
-import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.history.JobAttachment;
-import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.JobLayout;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.state.DurableJob;
 import io.lineal.storage.Store;
-import io.lineal.table.catalog.CatalogRegistry;
 import io.lineal.table.location.TableDefinition;
 import io.lineal.table.location.TableLocations;
 import java.util.List;
@@ -21,25 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class CatalogJobs {
   private final Store store;
   private final String stateUri;
-  private final RestoredJobs restoredJobs;
 
   CatalogJobs(Store store, String stateUri) {
     this.store = store;
     this.stateUri = stateUri;
-    this.restoredJobs = new RestoredJobs(store, new StateLayout(stateUri));
-  }
-
-  /** A directory, or a job's last transaction, shows by itself whether the changes have applied. */
-  void markPendingJobs() {
-    for (DurableJob job : OpenCommits.readRunningJobs(store, stateUri)) {
-      JobSubmission submission = job.getSubmission();
-      String warehouse = findChangedWarehouse(submission.attachment());
-      if (warehouse != null
-          && CatalogRegistry.isCatalogUrl(warehouse)
-          && submission.listTransactionUris().isEmpty()) {
-        restoredJobs.addMark(job.getId(), RestoredJobs.Mark.STALE);
-      }
-    }
   }
 
   /** Returns the pending jobs that change {@code warehouse}. */
@@ -80,6 +62,17 @@ final class CatalogJobs {
     }
   }
 
+  /** A backup has no records of steps, so the job then looks for its changes in the catalog. */
+  void deleteCatalogSteps(String warehouse) {
+    for (JobSubmission job : listChangingJobs(warehouse)) {
+      store.deleteObjects(
+          JobLayout.listCheckpointDirectories(job.rootUri(), job.jobId()).stream()
+              .flatMap(uri -> store.listObjects(uri + JobLayout.CATALOG_PROGRESS).stream())
+              .map(Store.ObjectInfo::uri)
+              .toList());
+    }
+  }
+
   /** A damaged log or an unreachable table must not prevent the restore of the warehouse. */
   private static void logKeptMarker(LinealException failure) {
     System.getLogger(CatalogJobs.class.getName())
@@ -88,12 +81,12 @@ final class CatalogJobs {
             "A pending job may omit its changes of the catalog: " + failure.getMessage());
   }
 
-  static @Nullable String findChangedWarehouse(String attachment) {
+  private static @Nullable String findChangedWarehouse(String attachment) {
     JobAttachment.ViewChanges changes = JobAttachment.decodeText(attachment).viewChanges();
     return changes == null ? null : resolveWarehouse(changes.warehouse());
   }
 
-  static String resolveWarehouse(String warehouse) {
+  private static String resolveWarehouse(String warehouse) {
     return TableLocations.resolveLinks(TableDefinition.parseDefinition(warehouse).path());
   }
 }

@@ -1,12 +1,15 @@
 package io.lineal.backup;
 
-import io.lineal.connect.session.RestoredSessions;
+import io.lineal.coordinator.common.RestoredSessions;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
+import io.lineal.coordinator.mismatch.StateCounters;
+import io.lineal.coordinator.standalone.OpenCommits;
 import io.lineal.core.Digests;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.scheduler.api.JobSubmission;
+import io.lineal.scheduler.state.JobTable;
 import io.lineal.storage.JsonEnvelope;
 import io.lineal.storage.RestoreMarkers;
 import io.lineal.storage.Store;
@@ -63,13 +66,11 @@ public final class Restore {
     if (content == null) {
       throw Backup.createError("%s is missing, so this is no backup, or an incomplete one", uri);
     }
-    byte[] json = JsonEnvelope.unwrapValue(BackupIndex.FORMAT_VERSION, content);
-    if (json == null) {
-      json = JsonEnvelope.unwrapValue(BackupIndex.PREVIOUS_FORMAT_VERSION, content);
-    }
-    if (json == null) {
-      throw createDamageError(uri);
-    }
+    byte[] json =
+        BackupIndex.READABLE_VERSIONS.stream()
+            .flatMap(version -> Stream.ofNullable(JsonEnvelope.unwrapValue(version, content)))
+            .findFirst()
+            .orElseThrow(() -> createDamageError(uri));
     index = StoredJson.decodeObject(uri, json, BackupIndex.class);
   }
 
@@ -99,10 +100,13 @@ public final class Restore {
     if (catalog != null) {
       catalog.checkNamesAreFree(openCatalog(roots));
     }
-    LaterJobs laterJobs = findLaterJobs(roots);
+    CommittedKeys committedKeys =
+        roots.containsKey(Backup.STATE)
+            ? new CommittedKeys(store, index, roots, listOriginalUris())
+            : null;
     List<String> markerUris = listMarkerUris(roots);
     markerUris.forEach(uri -> store.putObject(uri, List.of()));
-    markUndoneJobs(roots);
+    markKeptState(roots);
     resetCatalogUpdates(roots);
     writeTargets(targets);
     if (catalog != null) {
@@ -110,6 +114,9 @@ public final class Restore {
         catalog.revertNamespaces(openCatalog(roots));
       }
       catalog.restoreCatalog(openCatalog(roots));
+      if (catalog.url().equals(roots.get(Backup.WAREHOUSE))) {
+        catalog.restoreCounterMarks(openCatalog(roots));
+      }
       writeTargets(
           listLostFiles(
               keptNames,
@@ -119,15 +126,9 @@ public final class Restore {
                           .tablesByName()
                           .values())));
     }
-    if (laterJobs != null) {
-      String stateUri = Objects.requireNonNull(roots.get(Backup.STATE));
-      laterJobs.updateState(stateUri);
-      RestoredSessions.markSessions(store, new StateLayout(stateUri));
+    if (committedKeys != null) {
+      updateRestoredState(roots, committedKeys);
     }
-    if (roots.containsKey(Backup.STATE) && !roots.containsKey(Backup.WAREHOUSE)) {
-      new CatalogJobs(store, roots.get(Backup.STATE)).markPendingJobs();
-    }
-    new StaleMarks(store, backupUri, index, listOriginalUris()).deleteObsoleteMarks(roots);
     markerUris.reversed().forEach(uri -> store.deleteObjects(List.of(uri)));
     return summary;
   }
@@ -202,20 +203,60 @@ public final class Restore {
     return uris;
   }
 
-  /** Does nothing if the state returns to its original location too. */
-  private void markUndoneJobs(Map<String, String> roots) {
+  /** Declares a mismatch in a state that stays, if tables return to their original location. */
+  private void markKeptState(Map<String, String> roots) {
     String stateUri = index.roots().get(Backup.STATE);
-    if (stateUri != null && !stateUri.equals(roots.get(Backup.STATE))) {
-      String warehouse = roots.get(Backup.WAREHOUSE);
-      new UndoneJobs(
-              store,
-              stateUri,
-              new Sources(index.roots()),
-              roots,
-              listOriginalUris(),
-              Objects.equals(warehouse, getRoots().get(Backup.WAREHOUSE)) ? warehouse : null)
-          .markJobs(Uris.resolveUri(backupUri, Backup.STATE));
+    if (stateUri == null
+        || stateUri.equals(roots.get(Backup.STATE))
+        || Sources.selectTableRoots(getRoots()).entrySet().stream()
+            .noneMatch(roots.entrySet()::contains)
+        || Backup.isEmpty(store, stateUri)) {
+      return;
     }
+    declareMismatch(stateUri);
+    String warehouse = roots.get(Backup.WAREHOUSE);
+    if (warehouse != null && warehouse.equals(getRoots().get(Backup.WAREHOUSE))) {
+      new CatalogJobs(store, stateUri).deleteCatalogSteps(warehouse);
+    }
+  }
+
+  /**
+   * The counters do not cover tables outside the warehouse, jobs of earlier releases, or a
+   * cancellation while the warehouse was unavailable. So a partial restore is always a mismatch.
+   */
+  private void updateRestoredState(Map<String, String> roots, CommittedKeys committedKeys) {
+    String stateUri = Objects.requireNonNull(roots.get(Backup.STATE));
+    RestoredSessions.markSessions(store, new StateLayout(stateUri));
+    JobTable jobs;
+    try {
+      jobs = OpenCommits.replayLog(store, stateUri);
+    } catch (LinealException e) {
+      if (e.getCode() != ErrorCode.CORRUPT_INPUT) {
+        throw e;
+      }
+      // No coordinator starts on this log, but the restored tables are usable.
+      System.getLogger(Restore.class.getName()).log(System.Logger.Level.WARNING, e.getMessage());
+      return;
+    }
+    committedKeys.addKeys(stateUri, jobs);
+    Map<String, String> tableRoots = Sources.selectTableRoots(getRoots());
+    Sources copied = new Sources(index.roots());
+    if (tableRoots.isEmpty()
+        || !roots.entrySet().containsAll(tableRoots.entrySet())
+        || jobs.getRunningJobs().stream()
+            .flatMap(job -> job.getSubmission().listTransactionUris().values().stream())
+            .anyMatch(uri -> !copied.containsFile(uri))) {
+      declareMismatch(stateUri);
+    }
+  }
+
+  private void declareMismatch(String stateUri) {
+    store.putObject(StateCounters.getPartialRestoreUri(new StateLayout(stateUri)), List.of());
+    System.getLogger(Restore.class.getName())
+        .log(
+            System.Logger.Level.WARNING,
+            "%s and its tables now have different times. Start the cluster, and run `lineal mismatch status`"
+                .formatted(stateUri));
   }
 
   /** The state may be restored afterwards, so the pending jobs are those of its copy. */
@@ -236,13 +277,6 @@ public final class Restore {
       catalog.releaseTransitNames(
           openCatalog(roots), jobs.stream().map(JobSubmission::jobId).toList());
     }
-  }
-
-  /** Returns null unless the state is restored. */
-  private @Nullable LaterJobs findLaterJobs(Map<String, String> roots) {
-    return roots.containsKey(Backup.STATE)
-        ? new LaterJobs(store, index, roots, listOriginalUris())
-        : null;
   }
 
   private Set<String> listOriginalUris() {

@@ -3,6 +3,8 @@ package io.lineal.backup;
 import com.google.common.collect.Maps;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.core.table.JobLayout;
+import io.lineal.core.table.Volume;
+import io.lineal.storage.Uris;
 import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.location.TableLocations;
 import java.util.Collection;
@@ -40,12 +42,6 @@ record Sources(Map<String, String> roots) {
     return findRoot(uri) != null
         || roots.values().stream()
             .anyMatch(root -> isInDirectory(realUri, TableLocations.resolveLinks(root)));
-  }
-
-  /** Returns the roots to which {@code locations} gives their original URI. */
-  Sources selectRestoredInPlace(Map<String, String> locations) {
-    return new Sources(
-        Maps.filterEntries(roots, root -> root.getValue().equals(locations.get(root.getKey()))));
   }
 
   static Map<String, String> selectTableRoots(Map<String, String> roots) {
@@ -101,6 +97,8 @@ record Sources(Map<String, String> roots) {
     return Stream.of(
             standaloneUris,
             clusterUris,
+            roots.values().stream()
+                .map(root -> Uris.resolveUri(root, Volume.COUNTER_DIRECTORY_NAME)),
             BackupCut.listExportDirectories(listing.objects().keySet()).stream())
         .flatMap(uris -> uris)
         .filter(uri -> !listing.selectTree(uri).isEmpty())

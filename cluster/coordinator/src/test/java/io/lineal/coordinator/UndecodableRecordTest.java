@@ -21,6 +21,7 @@ import io.lineal.storage.log.LogPayload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -167,7 +168,10 @@ class UndecodableRecordTest {
     ByteArrayOutputStream payload = new ByteArrayOutputStream();
     payload.write(LogRecord.FORMAT_VERSION);
     Serialization.BINARY.writeValue(payload, records);
-    Directories.deleteRecursively(cluster.directory.resolve("state/log"));
+    // The counters name the entries of the replaced log.
+    for (String path : List.of("state/log", "state/counters-v1", "warehouse/.lineal-counters")) {
+      Directories.deleteRecursively(cluster.directory.resolve(path));
+    }
     FencedLog log = openLog(cluster);
     assertThat(log.takeOver(new byte[0])).isTrue();
     log.appendEntry(payload.toByteArray());

@@ -17,6 +17,7 @@ import io.lineal.scheduler.status.StageActivity;
 import io.lineal.scheduler.workers.RegisteredWorker;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ public final class Scheduler {
   private @Nullable EventRouter leader;
 
   /** Creates a scheduler for which plans take none of the workers' memory. */
+  private Set<String> heldJobIds = Set.of();
+
   public Scheduler(SchedulerConfig config) {
     this(config, _ -> 0);
   }
@@ -56,6 +59,15 @@ public final class Scheduler {
   public void setCoordinatorCpu(ToLongFunction<String> nanosByJobId) {
     checkStandby();
     coordinatorCpu = nanosByJobId;
+  }
+
+  /**
+   * Keeps resumed jobs from committing and from succeeding until {@link Event.JobReleased}. Must
+   * precede {@link #becomeLeader}.
+   */
+  public void holdJobs(Set<String> jobIds) {
+    checkStandby();
+    heldJobIds = jobIds;
   }
 
   /** Applies a record of the log or of a snapshot, as a standby. */
@@ -78,7 +90,8 @@ public final class Scheduler {
    */
   public void becomeLeader(long epoch, long nowMillis) {
     checkStandby();
-    leader = new EventRouter(config, planSizer, coordinatorCpu, jobTable, epoch, nowMillis);
+    leader =
+        new EventRouter(config, planSizer, coordinatorCpu, jobTable, heldJobIds, epoch, nowMillis);
   }
 
   public void handleEvent(Event event, long nowMillis) {

@@ -156,10 +156,6 @@ public final class JobLayout {
     return transactionUri + "/catalog.json";
   }
 
-  public static String getBackupMarkerUri(String firstTransactionUri) {
-    return firstTransactionUri.substring(0, firstTransactionUri.lastIndexOf('/')) + "/_backed-up";
-  }
-
   public static String getResultDirectory(String rootUri, String jobId) {
     return rootUri + RESULTS + "/" + checkJobId(jobId);
   }

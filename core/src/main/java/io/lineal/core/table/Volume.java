@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 public record Volume(String rootUri, @Nullable String id, @Nullable String mount) {
   public static final String IDENTITY_FILE_NAME = ".lineal-volume";
 
-  /** Starts the name of a file beside it, with the id of a cluster's state directory. */
+  /** The directory of a warehouse that has the counters of its clusters. */
+  public static final String COUNTER_DIRECTORY_NAME = ".lineal-counters";
+
+  /** Starts the name of each file in {@link #COUNTER_DIRECTORY_NAME}. */
   public static final String CLUSTER_MARKER_PREFIX = ".lineal-cluster-";
 
   /** Starts the error of a worker that lacks a volume, by which the leader recognizes it. */

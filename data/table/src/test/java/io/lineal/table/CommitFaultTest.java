@@ -221,7 +221,9 @@ class CommitFaultTest {
             () -> faulty.openMaintenance().expireSnapshots(Instant.now().plusSeconds(60), 1))
         .hasMessageContaining("ignores put-if-absent");
     assertThatThrownBy(
-            () -> updater.applyChanges(List.of(creation), "s3://state/progress", true, () -> {}))
+            () ->
+                updater.applyChanges(
+                    List.of(creation), "s3://state/progress", true, () -> {}, () -> {}))
         .hasMessageContaining("ignores put-if-absent");
     assertThat(warehouse.openMaintenance().listHistory()).hasSize(2);
     assertThat(client.listNamespaces(Namespace.empty())).isEmpty();

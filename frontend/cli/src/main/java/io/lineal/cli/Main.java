@@ -8,6 +8,7 @@ import io.lineal.cli.command.DemoCommand;
 import io.lineal.cli.command.ExplainCommand;
 import io.lineal.cli.command.GenerateCommand;
 import io.lineal.cli.command.JobCommand;
+import io.lineal.cli.command.MismatchCommand;
 import io.lineal.cli.command.QueryCommand;
 import io.lineal.cli.command.ReferenceCommand;
 import io.lineal.cli.command.RestoreCommand;
@@ -66,6 +67,7 @@ public final class Main implements CommandModel {
           VerifyCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          MismatchCommand.class,
           ClusterCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class,

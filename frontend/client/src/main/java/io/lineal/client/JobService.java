@@ -49,6 +49,16 @@ public interface JobService {
 
   ClusterStatus getClusterStatus();
 
+  /** Compares the state directory with each of its warehouses. Needs the role admin. */
+  List<Mismatch> listMismatches();
+
+  /**
+   * Lets the waiting jobs and keys continue with the state and the tables as they are, and returns
+   * the accepted mismatches. A job whose change the warehouse has lost fails, and its key is
+   * refused. Needs the role admin.
+   */
+  List<Mismatch> acceptMismatches();
+
   /** Returns up to {@code limit} jobs, newest first, that precede {@code beforeJobId} if given. */
   default List<JobSummary> listJobs(int limit, @Nullable String beforeJobId) {
     return listJobs(JobFilter.ALL, limit, beforeJobId);

@@ -176,6 +176,22 @@ public final class LinealClient implements JobService {
         body -> HttpTransport.readJson(body, ClusterStatus.class));
   }
 
+  @Override
+  public List<Mismatch> listMismatches() {
+    return fetchMismatches(new Request(API + "/mismatches", null));
+  }
+
+  @Override
+  public List<Mismatch> acceptMismatches() {
+    return fetchMismatches(
+        new Request(API + "/mismatches/accept", HttpTransport.encodeBody(Map.of())));
+  }
+
+  private List<Mismatch> fetchMismatches(Request request) {
+    return List.of(
+        sendWithRetries(request, 0, body -> HttpTransport.readJson(body, Mismatch[].class)));
+  }
+
   private JobStatus fetchStatus(String jobId, Request request, long waitMillis) {
     try {
       return sendWithRetries(

@@ -276,7 +276,7 @@ public record Permissions(Caller caller, @Nullable String defaultWarehouse) {
     return Stream.concat(Stream.ofNullable(defaultWarehouse), caller.locations().stream());
   }
 
-  private void checkAdmin(String action) {
+  public void checkAdmin(String action) {
     if (!isAdmin()) {
       throw createDenial(action);
     }

@@ -21,18 +21,15 @@ import io.lineal.scheduler.api.Command;
 import io.lineal.scheduler.api.EndedJob;
 import io.lineal.scheduler.api.Event;
 import io.lineal.scheduler.api.JobSubmission;
-import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import io.lineal.storage.file.VolumeGuard;
-import io.lineal.table.catalog.TableCredentials;
 import io.lineal.table.export.ExportPublisher;
 import io.lineal.table.export.NestedExports;
 import io.lineal.table.export.ReplaceableFiles;
 import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.maintenance.DecidedExports;
 import io.lineal.table.maintenance.JobCleaner;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,7 +39,6 @@ import java.util.stream.Collectors;
 /** Makes one cleanup pass over an ended job. */
 public final class CleanupTasks {
   private static final int MAX_SUBMITTED_JOB_COUNT = 10_000;
-  private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(2);
 
   private final Store store;
   private final CommitTimeouts timeouts;
@@ -87,34 +83,6 @@ public final class CleanupTasks {
 
   public boolean isSubmittedJob(String jobId) {
     return submittedJobIds.contains(jobId);
-  }
-
-  /**
-   * Shows a cancellation to a restore of only the state. Returns false if the job's table has not
-   * answered in time, which must not prevent the cancellation; cleanup then deletes the marker.
-   */
-  public boolean tryDeleteBackupMarker(JobSubmission job) {
-    String uri = job.findBackupMarkerUri();
-    if (uri == null) {
-      return false;
-    }
-    BackgroundRequest<Boolean> request =
-        BackgroundRequest.startOnPlatformThread(
-            "backup-marker",
-            () -> {
-              try {
-                originalState.checkInactive(job.attachment(), job.rootUri());
-                job.listTargets().forEach(TableCredentials::registerTarget);
-                if (store.findObject(uri) != null) {
-                  store.deleteObjects(List.of(uri));
-                }
-                return true;
-              } catch (RuntimeException e) {
-                JobLogger.logFailure(job.jobId(), "deletion of the backup's marker", e);
-                return false;
-              }
-            });
-    return request.awaitEnd(MARKER_TIMEOUT) && request.awaitResult();
   }
 
   public Event finishJob(Command.CleanJob command) {

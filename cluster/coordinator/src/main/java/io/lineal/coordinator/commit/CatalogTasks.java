@@ -52,6 +52,7 @@ record CatalogTasks(
     CommitTimeouts timeouts,
     CatalogProgress progress,
     Runnable leadershipCheck,
+    Runnable changeListener,
     ViewTransactions.Runner viewTransaction,
     boolean isFirstAttempt) {
   private static final long RESULT_BUFFER_BYTES = 1 << 20;
@@ -76,14 +77,14 @@ record CatalogTasks(
                         exportFailures.addAll(publishExports(jobStore, command, progressListener));
                         return deleteExpiredFiles(jobStore, command, progressListener);
                       });
+      if (!update.exportUris().isEmpty()) {
+        changeListener.run();
+      }
       Map.Entry<Integer, String> lastTransaction = command.job().listTransactionUris().lastEntry();
       if (update.warehouse() != null
           && (isFirstAttempt
               || lastTransaction == null
               || !hasMarker(lastTransaction.getValue()))) {
-        if (!isFirstAttempt && !update.changes().isEmpty() && lastTransaction == null) {
-          checkNotRestored(jobId, update);
-        }
         CatalogClient client = CatalogRegistry.openCatalog(jobStore, update.warehouse());
         CatalogUpdater updater =
             new CatalogUpdater(
@@ -100,6 +101,7 @@ record CatalogTasks(
                     update.changes(),
                     getProgressDirectory(command),
                     isFirstAttempt,
+                    changeListener,
                     progressListener));
       }
       if (!exportFailures.isEmpty()) {
@@ -130,16 +132,16 @@ record CatalogTasks(
     }
   }
 
-  /** The stop at the takeover does not end a job that has begun its catalog update. */
+  /** A stop does not end a job whose last transaction turns out to be committed. */
   private void checkNotUndone(Store jobStore, Command.UpdateCatalog command) {
-    if (new RestoredJobs(store, layout).hasMark(command.job().jobId(), RestoredJobs.Mark.UNDONE)
+    if (new RestoredJobs(store, layout).hasMark(command.job().jobId())
         || command.job().listTargets().stream()
             .anyMatch(target -> hasLostCommit(jobStore, command, target))) {
-      throw new LinealException(ErrorCode.COMMIT_CONFLICT, RestoredJobs.UNDONE_MESSAGE);
+      throw new LinealException(ErrorCode.COMMIT_CONFLICT, RestoredJobs.MESSAGE);
     }
   }
 
-  /** Other tools than {@code lineal restore} leave no mark. */
+  /** The warehouse's counter does not show the restore of a single table. */
   private static boolean hasLostCommit(
       Store jobStore, Command.UpdateCatalog command, TableTarget target) {
     try {
@@ -153,15 +155,6 @@ record CatalogTasks(
       // A catalog may deny access to a name that the job has already dropped or renamed.
       JobLogger.logFailure(command.job().jobId(), "check of table " + target.name(), e);
       return false;
-    }
-  }
-
-  private void checkNotRestored(String jobId, CatalogUpdate update) {
-    if (new RestoredJobs(store, layout).hasMark(jobId, RestoredJobs.Mark.STALE)) {
-      throw new LinealException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "The state was restored without the catalog, which may have had the job's changes, and later ones: %s. Check the catalog, and submit those that it lacks"
-              .formatted(String.join(", ", update.describeChanges())));
     }
   }
 

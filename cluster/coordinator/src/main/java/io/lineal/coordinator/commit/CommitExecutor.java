@@ -1,6 +1,7 @@
 package io.lineal.coordinator.commit;
 
 import io.lineal.coordinator.common.CoordinatorClock;
+import io.lineal.coordinator.mismatch.Mismatches;
 import io.lineal.coordinator.term.EventLoop;
 import io.lineal.coordinator.term.LeaderContext;
 import io.lineal.coordinator.term.LeaderTerm;
@@ -40,6 +41,7 @@ public final class CommitExecutor {
   private final LeaderContext context;
   private final CommitTimeouts timeouts;
   private final CatalogProgress catalogProgress;
+  private final Mismatches mismatches;
   private final Runnable leadershipCheck;
   private final VolumeTasks volumeTasks;
   private final PlaceholderSweeper placeholderSweeper;
@@ -56,8 +58,10 @@ public final class CommitExecutor {
       TransactionTasks transactionTasks,
       ViewTransactions viewTransactions,
       CommitTimeouts timeouts,
+      Mismatches mismatches,
       Runnable leadershipCheck) {
     this.clock = context.clock();
+    this.mismatches = mismatches;
     this.executors = new ServerExecutors(term, 16);
     this.events = events;
     this.viewTransactions = viewTransactions;
@@ -88,7 +92,13 @@ public final class CommitExecutor {
         run.goal().name().toLowerCase(Locale.ROOT),
         run.job(),
         run.job().listTargets().stream().map(TableTarget::getAddress),
-        () -> runWriteStep(run.job(), false, task));
+        () -> {
+          Event event = runWriteStep(run.job(), false, task);
+          if (event instanceof Event.TransactionCommitted) {
+            mismatches.recordCommit(run.job());
+          }
+          return event;
+        });
   }
 
   public void publishIntent(Command.PublishIntent publish) {
@@ -124,6 +134,7 @@ public final class CommitExecutor {
             timeouts,
             catalogProgress,
             ownershipCheck,
+            () -> mismatches.recordChange(update.job()),
             viewTransactions.createRunner(update, isFirstAttempt),
             isFirstAttempt);
     executeCommitTask(

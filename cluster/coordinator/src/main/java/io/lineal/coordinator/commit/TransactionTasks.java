@@ -3,7 +3,6 @@ package io.lineal.coordinator.commit;
 import com.google.common.base.Suppliers;
 import io.lineal.coordinator.common.CoordinatorClock;
 import io.lineal.coordinator.history.JobIdentities;
-import io.lineal.coordinator.history.RestoredJobs;
 import io.lineal.coordinator.term.HeapExhaustionGuard;
 import io.lineal.coordinator.term.JobLogger;
 import io.lineal.coordinator.term.LeaderContext;
@@ -59,9 +58,6 @@ public final class TransactionTasks {
   private final CommitTimeouts timeouts;
   private final ManifestPrefetcher manifestPrefetcher;
 
-  /** Only the event thread may call it. */
-  private final Supplier<ConcurrentJobs> runningJobs;
-
   private final NameClaims nameClaims;
   private final Map<String, OpenTransaction> transactionsByJobId = new ConcurrentHashMap<>();
 
@@ -69,11 +65,9 @@ public final class TransactionTasks {
       LeaderContext context,
       Predicate<JobIdentity> isOwnerAlive,
       CommitTimeouts timeouts,
-      ManifestPrefetcher manifestPrefetcher,
-      Supplier<ConcurrentJobs> runningJobs) {
+      ManifestPrefetcher manifestPrefetcher) {
     this.clock = context.clock();
     nameClaims = new NameClaims(clock);
-    this.runningJobs = runningJobs;
     this.manifestPrefetcher = manifestPrefetcher;
     this.context = context;
     this.isOwnerAlive = isOwnerAlive;
@@ -152,11 +146,10 @@ public final class TransactionTasks {
             command.getUri(),
             TransactionOwner.History.describeLog(command.isResumed(), command.isInherited()),
             failure -> timeouts.recordFailure(jobId, failure.getCode(), earlierTime));
-    ConcurrentJobs jobs = runningJobs.get();
     return new OpenTransaction(
         command.getUri(),
         owner,
-        Suppliers.memoize(() -> createRecord(command, jobs)),
+        Suppliers.memoize(() -> createRecord(command)),
         new AtomicInteger());
   }
 
@@ -196,15 +189,8 @@ public final class TransactionTasks {
         : open.owner().commitTransaction(digestOutputs(command), open.record());
   }
 
-  private TransactionRecord createRecord(Command.RunTransaction command, ConcurrentJobs jobs) {
+  private TransactionRecord createRecord(Command.RunTransaction command) {
     JobSubmission job = command.job();
-    if (command.isResumed()
-        && new RestoredJobs(context.store(), context.layout())
-            .hasMark(job.jobId(), RestoredJobs.Mark.STALE)) {
-      throw new LinealException(
-          ErrorCode.COMMIT_CONFLICT,
-          "The state was restored without the job's tables, and the job may have been cancelled or have failed since the backup");
-    }
     checkCatalogChanges(command);
     List<TableScan> scans = PlanScans.listScans(job.plan());
     if (!transactionsByJobId.containsKey(job.jobId())) {
@@ -228,7 +214,7 @@ public final class TransactionTasks {
             .toList(),
         scans,
         command.earlierCommits(),
-        jobs,
+        ConcurrentJobs.NONE,
         selectViews(command));
   }
 

@@ -14,6 +14,7 @@ public record StateLayout(String rootUri) {
         getSplitOwnerDirectory(),
         getCatalogRequestDirectory(),
         getRestoredJobDirectory(),
+        getCounterDirectory(),
         getPlanningMarkerDirectory(),
         getSessionDirectory(),
         getSessionCacheDirectory(),
@@ -50,6 +51,10 @@ public record StateLayout(String rootUri) {
 
   public String getRestoredJobDirectory() {
     return Uris.resolveUri(rootUri, "restored-jobs-v1");
+  }
+
+  public String getCounterDirectory() {
+    return Uris.resolveUri(rootUri, "counters-v1");
   }
 
   public String getPlanningMarkerDirectory() {

@@ -316,6 +316,7 @@ public final class ElectedLeadership implements Leadership {
     Leader current = leader;
     if (current != null) {
       current.getHistory().expireObjects(config.historyRetention(), clock);
+      current.getMismatches().expireMarks(clock.readMillis() - config.historyRetention().toMillis());
     }
   }
 

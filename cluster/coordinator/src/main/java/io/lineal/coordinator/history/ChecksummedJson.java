@@ -15,13 +15,14 @@ import java.util.List;
  */
 final class ChecksummedJson {
   /** The CRC32C does not cover the version, so any two versions differ in at least two bits. */
-  private static final int FORMAT_VERSION = 7;
+  private static final int FORMAT_VERSION = 8;
 
   /**
-   * The jobs of version 4, from release 0.4.0, lack the origins of names and their changes of
-   * views. Those of version 2, from 0.3.0, also lack metadata, volumes and transactions.
+   * The jobs of version 7, from release 0.4.1, lack their warehouse. Those of version 4, from
+   * 0.4.0, also lack the origins of names and their changes of views. Those of version 2, from
+   * 0.3.0, also lack metadata, volumes and transactions.
    */
-  private static final List<Integer> READABLE_VERSIONS = List.of(FORMAT_VERSION, 4, 2);
+  private static final List<Integer> READABLE_VERSIONS = List.of(FORMAT_VERSION, 7, 4, 2);
 
   private ChecksummedJson() {}
 

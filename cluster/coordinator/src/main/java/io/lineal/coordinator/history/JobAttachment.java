@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param literalNames see {@link StageOutput.Result}; null up to release 0.4.0
  * @param viewChanges null unless the job changes namespaces, names or views, and up to release
  *     0.4.0
+ * @param warehouse has the counter of a job that writes; null up to release 0.4.1
  */
 @JsonIgnoreProperties("mounts") // Stored by release 0.3.0.
 public record JobAttachment(
@@ -44,7 +45,8 @@ public record JobAttachment(
     List<Volume> volumes,
     @Nullable Long submitId,
     @Nullable List<String> literalNames,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewChanges viewChanges) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ViewChanges viewChanges,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String warehouse) {
   /** The key of a job without a transaction is checked against these. */
   public record ViewChanges(String warehouse, List<ViewChange> changes) {}
 
@@ -70,7 +72,8 @@ public record JobAttachment(
                         ? result.literalNames().stream()
                         : Stream.empty())
             .toList(),
-        findViewChanges(plan.catalogUpdate()));
+        findViewChanges(plan.catalogUpdate()),
+        null);
   }
 
   private static List<String> formatStages(List<StagePlan> stages) {
@@ -84,12 +87,12 @@ public record JobAttachment(
   public JobAttachment addStages(List<StagePlan> stages) {
     List<String> texts = Stream.concat(stagePlans.stream(), formatStages(stages).stream()).toList();
     return new JobAttachment(
-        requestDigest, texts, stateUri, volumes, submitId, literalNames, viewChanges);
+        requestDigest, texts, stateUri, volumes, submitId, literalNames, viewChanges, warehouse);
   }
 
   public JobAttachment withStateUri(String uri) {
     return new JobAttachment(
-        requestDigest, stagePlans, uri, volumes, submitId, literalNames, viewChanges);
+        requestDigest, stagePlans, uri, volumes, submitId, literalNames, viewChanges, warehouse);
   }
 
   private static @Nullable ViewChanges findViewChanges(@Nullable CatalogUpdate update) {
@@ -103,11 +106,16 @@ public record JobAttachment(
 
   public JobAttachment withSubmitId(@Nullable Long id) {
     return new JobAttachment(
-        requestDigest, stagePlans, stateUri, volumes, id, literalNames, viewChanges);
+        requestDigest, stagePlans, stateUri, volumes, id, literalNames, viewChanges, warehouse);
+  }
+
+  public JobAttachment withWarehouse(@Nullable String uri) {
+    return new JobAttachment(
+        requestDigest, stagePlans, stateUri, volumes, submitId, literalNames, viewChanges, uri);
   }
 
   static JobAttachment describeRequest(String requestDigest) {
-    return new JobAttachment(requestDigest, List.of(), null, List.of(), null, null, null);
+    return new JobAttachment(requestDigest, List.of(), null, List.of(), null, null, null, null);
   }
 
   public static String digestRequest(JobRequest request) {

@@ -66,7 +66,8 @@ public final class Redaction {
                 attachment.volumes(),
                 attachment.submitId(),
                 List.of(),
-                attachment.viewChanges())
+                attachment.viewChanges(),
+                attachment.warehouse())
             .encodeText(),
         job.resultFiles(),
         job.transactionUris());

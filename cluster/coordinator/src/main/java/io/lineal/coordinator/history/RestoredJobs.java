@@ -4,49 +4,36 @@ import io.lineal.coordinator.common.StateLayout;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.List;
-import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * What a restore has found out about jobs if it has given the state another time than their tables
- * or catalog. A cancellation, a namespace or a table's name leaves no trace of a job there.
+ * The jobs of which a restore of their warehouse has removed a change. The acceptance of that
+ * mismatch marks them, so that none continues, and no key reports its success.
  */
 public record RestoredJobs(Store store, StateLayout layout) {
-  public enum Mark {
-    /** The job is pending in the restored log, but may have ended, and must change nothing more. */
-    STALE,
-    /** A restored table or catalog precedes a change that the job has made, or may have made. */
-    UNDONE
+  /** The error of a marked job that was pending. */
+  public static final String MESSAGE =
+      "A restore has given the job's tables or catalog another time than its log, so it makes no further changes. Check them, and repeat the job with a new key";
+
+  /** Release 0.4.1 also marked pending jobs that may have ended, with another suffix. */
+  private static final String SUFFIX = ".undone";
+
+  public void addMark(String jobId) {
+    store.putObject(formatUri(jobId), List.of());
   }
 
-  /** The error of a pending job with {@link Mark#UNDONE}. */
-  public static final String UNDONE_MESSAGE =
-      "The job's tables or catalog were restored from a backup that precedes some of its changes, so it makes no further ones. Check them, and repeat the job with a new key";
-
-  public void addMark(String jobId, Mark mark) {
-    store.putObject(formatUri(jobId, mark), List.of());
+  public boolean hasMark(String jobId) {
+    return store.findObject(formatUri(jobId)) != null;
   }
 
-  public boolean hasMark(String jobId, Mark mark) {
-    return store.findObject(formatUri(jobId, mark)) != null;
-  }
-
-  public void deleteMark(String jobId, Mark mark) {
-    store.deleteObjects(List.of(formatUri(jobId, mark)));
-  }
-
-  public List<String> listJobIds(Mark mark) {
+  public Set<String> listJobIds() {
     return store.listObjects(layout.getRestoredJobDirectory()).stream()
-        .map(object -> Uris.getFileName(object.uri()))
-        .filter(name -> name.endsWith(formatSuffix(mark)))
-        .map(name -> name.replace(formatSuffix(mark), ""))
-        .toList();
+        .map(object -> Uris.getFileName(object.uri()).replaceFirst("\\.\\w+$", ""))
+        .collect(Collectors.toSet());
   }
 
-  private String formatUri(String jobId, Mark mark) {
-    return Uris.resolveUri(layout.getRestoredJobDirectory(), jobId + formatSuffix(mark));
-  }
-
-  private static String formatSuffix(Mark mark) {
-    return "." + mark.name().toLowerCase(Locale.ROOT);
+  private String formatUri(String jobId) {
+    return Uris.resolveUri(layout.getRestoredJobDirectory(), jobId + SUFFIX);
   }
 }

@@ -76,6 +76,16 @@ final class ApiRoutes {
             (exchange, _) -> exchange.sendJson(200, getJobs(exchange).getClusterStatus())),
         new Route(
             "GET",
+            API + "/mismatches",
+            Access.TOKEN,
+            (exchange, _) -> exchange.sendJson(200, getJobs(exchange).listMismatches())),
+        new Route(
+            "POST",
+            API + "/mismatches/accept",
+            Access.TOKEN,
+            (exchange, _) -> exchange.sendJson(200, getJobs(exchange).acceptMismatches())),
+        new Route(
+            "GET",
             "/metrics",
             Access.METRICS,
             (exchange, _) ->

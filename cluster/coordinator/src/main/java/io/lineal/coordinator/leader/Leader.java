@@ -18,6 +18,7 @@ import io.lineal.coordinator.log.JobAdmission;
 import io.lineal.coordinator.log.LogWriter;
 import io.lineal.coordinator.log.SplitListStore;
 import io.lineal.coordinator.log.StoredSplits;
+import io.lineal.coordinator.mismatch.Mismatches;
 import io.lineal.coordinator.term.CpuMeter;
 import io.lineal.coordinator.term.EventLoop;
 import io.lineal.coordinator.term.JobLogger;
@@ -38,7 +39,6 @@ import io.lineal.storage.log.ReservedRecord;
 import io.lineal.table.catalog.TableCredentials;
 import io.lineal.table.iceberg.ManifestPrefetcher;
 import io.lineal.table.planning.SharedInputs;
-import io.lineal.transaction.ConcurrentJobs;
 import io.lineal.transaction.JobIdentity;
 import java.time.Duration;
 import java.util.HashMap;
@@ -75,6 +75,7 @@ public final class Leader implements AutoCloseable {
   private final PlanningGuard planningGuard;
   private final EventLoop events;
   private final JobQueries jobs;
+  private final Mismatches mismatches;
   private final LogWriter logWriter;
   private final JobRedactor redactor;
   private final RejectedEntries rejectedEntries;
@@ -118,6 +119,8 @@ public final class Leader implements AutoCloseable {
     this.planningGuard = new PlanningGuard(context.store(), context.layout(), clock);
     this.events = new EventLoop(scheduler, context.metrics(), activity, clock);
     this.jobs = new JobQueries(term, events, history);
+    this.mismatches = new Mismatches(context, term, log, events::postEvent);
+    scheduler.holdJobs(mismatches.holdJobs(scheduler.getRunningSubmissions()));
     this.cleanupTasks = new CleanupTasks(context);
     this.cleanupExecutor = new CleanupExecutor(term, events, cleanupTasks);
     FullStoreRecovery recovery =
@@ -160,14 +163,7 @@ public final class Leader implements AutoCloseable {
     // Shared, so that stopping a job whose volume has timed out does not wait again.
     CommitTimeouts timeouts = new CommitTimeouts(clock);
     TransactionTasks transactionTasks =
-        new TransactionTasks(
-            context,
-            this::isOwnerAlive,
-            timeouts,
-            manifestPrefetcher,
-            () ->
-                ConcurrentJobs.collectJobIds(
-                    scheduler.getRunningSubmissions().stream().map(JobSubmission::jobId)));
+        new TransactionTasks(context, this::isOwnerAlive, timeouts, manifestPrefetcher);
     this.commitExecutor =
         new CommitExecutor(
             term,
@@ -176,6 +172,7 @@ public final class Leader implements AutoCloseable {
             transactionTasks,
             new ViewTransactions(context, this::isOwnerAlive),
             timeouts,
+            mismatches,
             this::checkLeadership);
     this.redactor =
         new JobRedactor(
@@ -197,6 +194,7 @@ public final class Leader implements AutoCloseable {
     startLoop(this::runEventLoop);
     startLoop(logWriter::runLoop);
     startLoop(splitManifests::runSweeps);
+    mismatches.startComparisons();
   }
 
   public long getEpoch() {
@@ -209,6 +207,10 @@ public final class Leader implements AutoCloseable {
 
   public PlanningGuard getPlanningGuard() {
     return planningGuard;
+  }
+
+  public Mismatches getMismatches() {
+    return mismatches;
   }
 
   public JobQueries getJobs() {
@@ -315,12 +317,8 @@ public final class Leader implements AutoCloseable {
                 state.getRunningSubmissions().stream()
                     .filter(submission -> submission.jobId().equals(jobId))
                     .findFirst());
-    boolean isTableAvailable = job.isPresent() && cleanupTasks.tryDeleteBackupMarker(job.get());
     logCancellation(jobId);
-    if (isTableAvailable) {
-      // A backup may have marked the job meanwhile.
-      var _ = cleanupTasks.tryDeleteBackupMarker(job.get());
-    }
+    job.ifPresent(mismatches::recordCancellation);
   }
 
   private void logCancellation(String jobId) {
@@ -448,6 +446,7 @@ public final class Leader implements AutoCloseable {
     revisionExecutor.removeJob(jobId);
     Optional.ofNullable(cpuMeters.remove(jobId)).ifPresent(CpuMeter::close);
     splitManifests.handleJobEnd(jobId);
+    mismatches.handleJobEnd(job);
     jobs.addEndedJob(job);
   }
 

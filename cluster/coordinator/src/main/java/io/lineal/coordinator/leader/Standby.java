@@ -1,6 +1,6 @@
 package io.lineal.coordinator.leader;
 
-import io.lineal.coordinator.history.RestoredJobs;
+import java.util.ArrayList;
 import io.lineal.coordinator.log.FullStoreRecovery;
 import io.lineal.coordinator.log.JobAdmission;
 import io.lineal.coordinator.log.JobUpgrade;
@@ -8,7 +8,6 @@ import io.lineal.coordinator.log.LogCodec;
 import io.lineal.coordinator.log.MovedState;
 import io.lineal.coordinator.planning.JobPlanner;
 import io.lineal.coordinator.term.LeaderContext;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.scheduler.Scheduler;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.scheduler.api.LogRecord;
@@ -16,9 +15,7 @@ import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.LogPayload;
 import io.lineal.storage.log.ReservedRecord;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +66,6 @@ public final class Standby {
   /** Fences the previous leader. Returns null if the log has grown since {@link #replayLog}. */
   public @Nullable Leader takeOver() {
     List<LogRecord> newPlans = upgrade.planJobs();
-    List<LogRecord> requests = new ArrayList<>(createStopRequestsOfUndoneJobs());
     if (!log.takeOver(context.coordinatorId().getBytes(StandardCharsets.UTF_8))) {
       return null;
     }
@@ -80,7 +76,7 @@ public final class Standby {
       scheduler.replayRecord(record);
     }
     List<JobSubmission> jobs = scheduler.getRunningSubmissions();
-    requests.addAll(
+    List<LogRecord> requests = new ArrayList<>(
         !jobs.isEmpty() && stopRecord.isInherited()
             ? FullStoreRecovery.createStopRequests(jobs)
             : context
@@ -99,24 +95,6 @@ public final class Standby {
 
   private ReservedRecord createReservedRecord(ReservedRecord.Kind kind) {
     return new ReservedRecord(context.store(), context.layout().getLogDirectory(), log, kind);
-  }
-
-  private List<LogRecord> createStopRequestsOfUndoneJobs() {
-    if (!scheduler.hasRunningJob()) {
-      return List.of();
-    }
-    Set<String> undoneIds =
-        Set.copyOf(
-            new RestoredJobs(context.store(), context.layout())
-                .listJobIds(RestoredJobs.Mark.UNDONE));
-    return scheduler.getRunningSubmissions().stream()
-        .map(JobSubmission::jobId)
-        .filter(undoneIds::contains)
-        .<LogRecord>map(
-            jobId ->
-                new LogRecord.StopRequested(
-                    jobId, ErrorCode.COMMIT_CONFLICT, RestoredJobs.UNDONE_MESSAGE + "."))
-        .toList();
   }
 
   /** Replays and takes over, also from a leader that still appends. */

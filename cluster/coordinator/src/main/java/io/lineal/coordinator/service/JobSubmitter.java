@@ -20,11 +20,14 @@ import io.lineal.coordinator.term.OwnerLiveness;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
+import io.lineal.core.table.CatalogUpdate;
 import io.lineal.core.task.Cancellation;
 import io.lineal.planner.session.SessionState;
 import io.lineal.scheduler.api.JobSubmission;
 import io.lineal.storage.Store;
 import io.lineal.storage.file.VolumeGuard;
+import io.lineal.table.catalog.CatalogRegistry;
+import io.lineal.table.catalog.TableDefinitions;
 import io.lineal.table.planning.SharedInputs;
 import io.lineal.transaction.TransactionContext;
 import java.nio.charset.StandardCharsets;
@@ -103,6 +106,9 @@ final class JobSubmitter {
         && SubmissionKeys.findUserKey(key) != null
         && (submitId == null
             || !submitId.equals(JobAttachment.decodeText(job.attachment()).submitId()))) {
+      if (job.status().state().isTerminal()) {
+        leadership.getLeader().getMismatches().checkKey(key, job.attachment(), true);
+      }
       LostCommits.checkJob(context.store(), context.layout(), job);
     }
     return job.status();
@@ -216,14 +222,11 @@ final class JobSubmitter {
       }
       case EarlierTransactions.Run(JobPlan plan) -> {
         JobPlan pinnedPlan = planner.pinVolumes(request, plan);
-        if (SubmissionKeys.findUserKey(request.submissionKey()) != null) {
-          new ClusterMarkers(tableStore, context.layout().rootUri())
-              .claimDirectories(pinnedPlan, planner.getWarehouse(request));
-        }
         yield submitPlan(
             request,
             submitId,
             pinnedPlan,
+            findWarehouse(request, planner, plan),
             planner.getCallerName(),
             plan.sizeChecks().isEmpty() ? null : submitPlanner.describeLastRequest(),
             inputs,
@@ -234,10 +237,27 @@ final class JobSubmitter {
     };
   }
 
+  /** Returns null for a query, and for a job that sends a catalog service no other change. */
+  private static @Nullable String findWarehouse(
+      JobRequest request, JobPlanner planner, JobPlan plan) {
+    String warehouse = planner.getWarehouse(request);
+    if (warehouse == null) {
+      return null;
+    }
+    CatalogUpdate update = plan.catalogUpdate();
+    boolean isService = CatalogRegistry.isCatalogUrl(warehouse);
+    return (update != null && update.warehouse() != null)
+            || EarlierTransactions.streamTargets(plan)
+                .anyMatch(target -> !isService || target.catalogUrl() != null)
+        ? TableDefinitions.normalizeWarehouse(warehouse)
+        : null;
+  }
+
   private JobRecord submitPlan(
       JobRequest request,
       @Nullable Long submitId,
       JobPlan plan,
+      @Nullable String warehouse,
       @Nullable String callerName,
       @Nullable LoggedRequest loggedRequest,
       SharedInputs inputs,
@@ -254,10 +274,14 @@ final class JobSubmitter {
             plan,
             jobRootUri,
             submitTime.toEpochMilli(),
-            attachment.withSubmitId(submitId).encodeText(),
+            attachment.withSubmitId(submitId).withWarehouse(warehouse).encodeText(),
             metadataFactory.createMetadata(request, plan, callerName),
             loggedRequest == null ? null : loggedRequest.encodeText());
     Leader leader = leaderSupplier.get();
+    String userKey = SubmissionKeys.findUserKey(request.submissionKey());
+    if (userKey != null && submission.hasWrites()) {
+      leader.getMismatches().checkKey(userKey, submission.attachment(), false);
+    }
     probeWriter.run();
     String jobId =
         leader.submitJob(

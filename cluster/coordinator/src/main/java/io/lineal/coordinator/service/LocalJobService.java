@@ -7,6 +7,7 @@ import io.lineal.client.JobPage;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.client.JobSummary;
+import io.lineal.client.Mismatch;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.coordinator.access.Permissions;
 import io.lineal.coordinator.common.CoordinatorConfig;
@@ -293,6 +294,20 @@ public final class LocalJobService implements SessionJobService {
   @Override
   public ClusterStatus getClusterStatus() {
     return leadership.getLeader().describeCluster(leadership.listCoordinators());
+  }
+
+  @Override
+  public List<Mismatch> listMismatches() {
+    permissions.checkAdmin("list mismatches");
+    return leadership.getLeader().getMismatches().listMismatches(config.defaultWarehouse());
+  }
+
+  @Override
+  public List<Mismatch> acceptMismatches() {
+    permissions.checkAdmin("accept mismatches");
+    Leader leader = leadership.getLeader();
+    leader.checkLeadership();
+    return leader.getMismatches().acceptMismatches(config.defaultWarehouse());
   }
 
   private JobStatus restrictStatus(JobStatus status) {

@@ -49,7 +49,7 @@ final class LostCommits {
     Optional<String> subject;
     try {
       subject =
-          new RestoredJobs(store, layout).hasMark(status.jobId(), RestoredJobs.Mark.UNDONE)
+          new RestoredJobs(store, layout).hasMark(status.jobId())
               ? Optional.of("one of its tables or its warehouse")
               : new LostCommits(guardVolumes(store, job)).findSubject(job);
     } catch (LinealException e) {

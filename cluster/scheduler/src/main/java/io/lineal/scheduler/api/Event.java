@@ -59,6 +59,12 @@ public sealed interface Event {
   record RevisionFailed(String jobId, long requestId, ErrorCode code, String message)
       implements Event {}
 
+  /** A held job waits for an operator, so its progress timeout stops. */
+  record JobSuspended(String jobId, String message) implements Event {}
+
+  /** Lets a held job commit. With {@code error}, stops any job with COMMIT_CONFLICT instead. */
+  record JobReleased(String jobId, @Nullable String error) implements Event {}
+
   /** Answers {@link Command.CheckVolumes}. */
   record VolumesChecked(String jobId, long requestId) implements Event {}
 

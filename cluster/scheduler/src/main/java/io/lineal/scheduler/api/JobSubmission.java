@@ -8,7 +8,6 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableTarget;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -90,10 +89,9 @@ public record JobSubmission(
     return uris;
   }
 
-  /** Returns the object by which a backup marks the job as pending; null if it writes no table. */
-  public @Nullable String findBackupMarkerUri() {
-    Map.Entry<Integer, String> first = listTransactionUris().firstEntry();
-    return first == null ? null : JobLayout.getBackupMarkerUri(first.getValue());
+  /** Returns whether the job changes a table, an export or a catalog. */
+  public boolean hasWrites() {
+    return plan.catalogUpdate() != null || !listTargets().isEmpty();
   }
 
   public List<TableTarget> listTargets() {

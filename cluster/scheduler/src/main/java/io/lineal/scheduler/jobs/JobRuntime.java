@@ -60,6 +60,7 @@ public final class JobRuntime {
   /** Whether the job's log was replayed, and so may be a backup that lacks later commits. */
   private boolean unloggedCommitsPossible;
 
+  private CommitHold hold = CommitHold.NONE;
   private boolean resumed;
   private boolean commitInherited;
   private boolean commitStartPending;
@@ -238,6 +239,15 @@ public final class JobRuntime {
     commitInherited = state.isPublishing();
     exclusions.expectEarlierWorkers();
     progressTimeout.startTerm();
+  }
+
+  public CommitHold getHold() {
+    return hold;
+  }
+
+  public void setHold(CommitHold newHold) {
+    hold = newHold;
+    markChanged();
   }
 
   public boolean isResumed() {

@@ -93,6 +93,7 @@ public final class EventRouter {
       ToLongFunction<JobSubmission> planSizer,
       ToLongFunction<String> coordinatorCpu,
       JobTable jobTable,
+      Set<String> heldJobIds,
       long epoch,
       long nowMillis) {
     outbox = new Outbox(jobTable, config.isEnabled(Protection.WRITE_AHEAD));
@@ -200,7 +201,9 @@ public final class EventRouter {
     reviewTimeMillis = nowMillis;
     retention.resumeRetention();
     cleanup.resumeCleanup();
-    jobTable.getRunningJobs().forEach(lifecycle::resumeJob);
+    jobTable
+        .getRunningJobs()
+        .forEach(job -> lifecycle.resumeJob(job, heldJobIds.contains(job.getId())));
     if (jobs.getJobs().stream()
         .flatMap(job -> job.getRuns().stream())
         .anyMatch(run -> run.attempt.getAcceptedTaskCount() > 0)) {
@@ -231,6 +234,8 @@ public final class EventRouter {
       case Event.CatalogUpdateAdvanced advanced -> commits.handleCatalogProgress(advanced);
       case Event.RevisionPlanned planned -> revisions.handleRevision(planned);
       case Event.RevisionFailed failed -> revisions.handleFailure(failed);
+      case Event.JobSuspended suspended -> lifecycle.suspendJob(suspended);
+      case Event.JobReleased released -> lifecycle.releaseJob(released);
       case Event.VolumesChecked checked -> commits.handleVolumesChecked(checked);
       case Event.PrepareFailed failed -> commits.handlePrepareFailure(failed);
       case Event.TransactionCommitted committed -> commits.handleCommit(committed);

@@ -15,6 +15,7 @@ import io.lineal.scheduler.api.Protection;
 import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.IdAllocator;
 import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.jobs.CommitHold;
 import io.lineal.scheduler.jobs.JobRuntime;
 import io.lineal.scheduler.jobs.RunningJobs;
 import io.lineal.scheduler.jobs.StageRuntime;
@@ -74,6 +75,9 @@ public final class Commits {
     }
     LogRecord.IntentLogged intent = job.state.findUnresolvedIntent();
     if (intent != null) {
+      if (isHeld(job)) {
+        return;
+      }
       job.setCommitRequestId(ids.allocateSequence());
       job.channel.issueCommand(
           new Command.PublishIntent(
@@ -98,13 +102,18 @@ public final class Commits {
       job.setCommitRequestId(ids.allocateSequence());
       job.channel.issueCommand(
           new Command.CheckVolumes(job.state.getSubmission(), job.getCommitRequestId()));
-    } else if (staged && (job.state.isPublishing() || verifyConsistency(job))) {
+    } else if (staged && !isHeld(job) && (job.state.isPublishing() || verifyConsistency(job))) {
       if (nextTable == null) {
         completeJob(job);
       } else if (job.state.isPublishing() || checkAdoptedLineage(job)) {
         startCommit(job);
       }
     }
+  }
+
+  /** A job that is told to stop only resolves what it has begun. */
+  private static boolean isHeld(JobRuntime job) {
+    return job.getHold() != CommitHold.NONE && job.state.findStopRequest() == null;
   }
 
   private void completeJob(JobRuntime job) {

@@ -21,6 +21,7 @@ import io.lineal.scheduler.api.SchedulerConfig;
 import io.lineal.scheduler.effects.IdAllocator;
 import io.lineal.scheduler.effects.Outbox;
 import io.lineal.scheduler.effects.Timers;
+import io.lineal.scheduler.jobs.CommitHold;
 import io.lineal.scheduler.jobs.FailureSites;
 import io.lineal.scheduler.jobs.JobRuntime;
 import io.lineal.scheduler.jobs.RunningJobs;
@@ -104,9 +105,12 @@ public final class JobLifecycle {
   }
 
   /** Continues a job of an earlier leader. */
-  public void resumeJob(DurableJob state) {
+  public void resumeJob(DurableJob state, boolean isHeld) {
     JobRuntime job = jobs.addJob(state);
     job.markResumed();
+    if (isHeld) {
+      job.setHold(CommitHold.CHECKING);
+    }
     scopes.recallLosses(state);
     for (StageState stage : state.getStages()) {
       if (stage.findAttempt() != null) {
@@ -141,6 +145,29 @@ public final class JobLifecycle {
       timers.scheduleAction(remainingMillis, () -> endRegistrationWait(job));
     } else {
       job.endRegistrationWait();
+    }
+  }
+
+  public void suspendJob(Event.JobSuspended event) {
+    JobRuntime job = jobs.findJob(event.jobId());
+    if (job != null && job.getHold() == CommitHold.CHECKING) {
+      job.setHold(CommitHold.SUSPENDED);
+      job.addTimelineEvent(TimelineKind.MISMATCH, null, event.message());
+    }
+  }
+
+  public void releaseJob(Event.JobReleased event) {
+    JobRuntime job = jobs.findJob(event.jobId());
+    if (job == null) {
+      return;
+    }
+    String error = event.error();
+    if (error == null) {
+      job.setHold(CommitHold.NONE);
+    } else if (job.state.isUpdatingCatalog()) {
+      failJob(job, ErrorCode.COMMIT_CONFLICT, error);
+    } else {
+      stopJob(job, ErrorCode.COMMIT_CONFLICT, error);
     }
   }
 
@@ -181,7 +208,10 @@ public final class JobLifecycle {
   /** Fails a job that has only waited or repeated work for its timeout (F12). */
   public void checkProgress(JobRuntime job, boolean waitsForSlot) {
     job.progressTimeout.recordReview(
-        waitsForSlot || job.isAwaitingRevision() || commitQueue.isWaitingForOtherTable(job));
+        waitsForSlot
+            || job.getHold() == CommitHold.SUSPENDED
+            || job.isAwaitingRevision()
+            || commitQueue.isWaitingForOtherTable(job));
     if (job.progressTimeout.hasExpired()) {
       stopJob(
           job,
@@ -213,6 +243,9 @@ public final class JobLifecycle {
   }
 
   private String describeStall(JobRuntime job) {
+    if (job.getHold() == CommitHold.CHECKING) {
+      return "the leader cannot read the counter of the job's warehouse. Check that it can reach the warehouse.";
+    }
     if (workers.getConnectedWorkerCount() == 0) {
       return "no worker is registered. Start workers, and check that they can reach the coordinator.";
     }
@@ -243,7 +276,7 @@ public final class JobLifecycle {
       return;
     }
     if (job.state.isUpdatingCatalog()) {
-      if (code == ErrorCode.CANCELLED) {
+      if (code == ErrorCode.CANCELLED && job.getHold() != CommitHold.SUSPENDED) {
         requestStop(job, code, message);
       } else {
         abandonCatalogUpdate(job, message);

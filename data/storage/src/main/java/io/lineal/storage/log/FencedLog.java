@@ -44,7 +44,7 @@ public final class FencedLog {
   private final String writerId;
   private final SnapshotSeries snapshots;
 
-  private LogState state = LogState.EMPTY;
+  private volatile LogState state = LogState.EMPTY;
   private long snapshotGeneration;
   private long snapshotBytes;
   private long entryBytes;
@@ -66,7 +66,12 @@ public final class FencedLog {
     this.snapshots = new SnapshotSeries(store, Uris.resolveUri(directoryUri, "snapshots"));
   }
 
-  /** Returns the number of the last entry read or written, or 0. */
+  /** Returns the number of each takeover entry, in the order of their epochs. */
+  public List<Long> getTakeoverSequences() {
+    return List.copyOf(state.takeoverSequences());
+  }
+
+  /** Returns the number of the last entry read or written, or 0. Any thread may call it. */
   public long getSequence() {
     return state.sequence();
   }

@@ -38,6 +38,11 @@ public interface CatalogClient {
 
   boolean hasCapability(CatalogCapability capability);
 
+  /** Returns null if the catalog cannot store them. No restore of it is then noticed. */
+  default @Nullable CounterMarks openCounterMarks() {
+    return null;
+  }
+
   /** Returns the namespace of an unqualified name. */
   List<String> getDefaultNamespace();
 

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
@@ -23,8 +25,14 @@ import org.apache.iceberg.view.ViewMetadataParser;
  *
  * @param url as in {@code --warehouse}
  * @param namespaces each one after its parent
+ * @param counterMarks the sorted names of its {@link CounterMarks}
  */
-public record CatalogImage(String url, List<NamespaceImage> namespaces) {
+public record CatalogImage(String url, List<NamespaceImage> namespaces, List<String> counterMarks) {
+  /** A backup of release 0.4.1 has no marks. */
+  public CatalogImage {
+    counterMarks = Objects.requireNonNullElse(counterMarks, List.of());
+  }
+
   /**
    * @param metadataLocations the current metadata file of each table, by its name
    * @param views the JSON of each view's metadata, by its name
@@ -42,9 +50,28 @@ public record CatalogImage(String url, List<NamespaceImage> namespaces) {
   public record Loaded(CatalogImage image, Map<String, TableMetadata> tablesByName) {}
 
   public static Loaded loadCatalog(String url, CatalogClient client) {
-    Loaded loaded = new Loaded(new CatalogImage(url, new ArrayList<>()), new LinkedHashMap<>());
+    Loaded loaded =
+        new Loaded(
+            new CatalogImage(url, new ArrayList<>(), listCounterMarks(client)),
+            new LinkedHashMap<>());
     addChildren(client, Namespace.empty(), loaded);
     return loaded;
+  }
+
+  private static List<String> listCounterMarks(CatalogClient client) {
+    CounterMarks marks = client.openCounterMarks();
+    Set<String> names = marks == null ? null : marks.listNames();
+    return names == null ? List.of() : names.stream().sorted().toList();
+  }
+
+  /** Must follow {@link #restoreCatalog}, which creates the namespace of the marks. */
+  public void restoreCounterMarks(CatalogClient client) {
+    CounterMarks marks = client.openCounterMarks();
+    List<String> names = listCounterMarks(client);
+    if (marks != null && !names.equals(counterMarks)) {
+      marks.updateNames(
+          counterMarks, names.stream().filter(name -> !counterMarks.contains(name)).toList());
+    }
   }
 
   /** Refuses a catalog that has another version of one of these tables or views. */

@@ -56,11 +56,13 @@ public final class CatalogUpdater {
   /**
    * @param progressDirectory gets one object for each applied change
    * @param isFirstAttempt whether a change that seems to have applied must be another writer's
+   * @param changeListener runs after a change has applied, and before that is recorded
    */
   public void applyChanges(
       List<CatalogChange> changes,
       String progressDirectory,
       boolean isFirstAttempt,
+      Runnable changeListener,
       Runnable progressListener) {
     // A job with commits was checked before them.
     if (isFirstAttempt && commits.isEmpty() && changes.size() > 1) {
@@ -80,6 +82,7 @@ public final class CatalogUpdater {
               laterChanges,
               jobId,
               () -> applyChange(change, laterChanges, isFirstAttempt, context));
+          changeListener.run();
           context.recordStep(ChangeContext.Step.APPLIED);
         }
         progressListener.run();

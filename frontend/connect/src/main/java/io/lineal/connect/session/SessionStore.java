@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
 import io.lineal.coordinator.access.Caller;
+import io.lineal.coordinator.common.RestoredSessions;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.coordinator.common.Threads;

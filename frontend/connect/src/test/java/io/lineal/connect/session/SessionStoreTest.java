@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.lineal.coordinator.access.Caller;
+import io.lineal.coordinator.common.RestoredSessions;
 import io.lineal.coordinator.common.StateLayout;
 import io.lineal.coordinator.service.SessionJobService;
 import io.lineal.core.error.ErrorCode;

@@ -118,6 +118,7 @@ abstract class CatalogFixture {
             List.of(change),
             Uris.convertToUri(directory.resolve("progress-" + UUID.randomUUID())),
             true,
+            () -> {},
             () -> {});
   }
 

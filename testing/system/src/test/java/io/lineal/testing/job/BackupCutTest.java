@@ -14,7 +14,6 @@ import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.table.catalog.rest.RestClient;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,12 +24,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs one kind of job at one step of a backup, or damages what a backup or restore finds. */
 @Timeout(120)
@@ -189,6 +190,7 @@ class BackupCutTest {
 
     fixture.restoreBackup(backupUri, Backup.WAREHOUSE);
     fixture.startCluster();
+    fixture.acceptMismatches();
 
     assertThat(fixture.submitJob("INSERT INTO b SELECT 2", "earlier").attached()).isTrue();
     for (String sql : scripts) {
@@ -240,29 +242,32 @@ class BackupCutTest {
 
     fixture.restoreBackup(backupUri, Backup.WAREHOUSE);
     fixture.startCluster();
+    fixture.acceptMismatches();
 
     assertThatThrownBy(() -> fixture.submitJob(sql, "key")).hasMessageContaining("was restored");
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A REST catalog is restored by its own tools, to a time before a job with a submission key created a table or a view, renamed a table or changed a namespace",
-      effect = "The key still reports success. Repeat the job with a new key")
-  @ExpectedToFail(
-      value = "The table looks like one that another engine has dropped",
-      withExceptions = AssertionError.class)
   void keyDoesNotReportATableThatItsCatalogHasLost() throws Exception {
     try (RestCatalogServer catalog = new RestCatalogServer(getUri("tables"))) {
+      String warehouse = catalog.getUrl() + "?namespace=" + RestCatalogServer.NAMESPACE;
       JobRequest request =
-          new JobRequest("CREATE TABLE analytics.n AS SELECT 1 AS id", Map.of(), catalog.getUrl())
+          new JobRequest("CREATE TABLE n AS SELECT 1 AS id", Map.of(), warehouse)
               .withSubmissionKey("key");
       fixture.waitForSuccess(fixture.getService().submitJob(request));
 
-      RestClient.deleteResource(
-          Uris.resolveUri(catalog.getUrl(), "v1/namespaces/analytics/tables/n"));
+      // The catalog's own backup has the namespace with neither the table nor any property.
+      String namespaceUrl = Uris.resolveUri(catalog.getUrl(), "v1/namespaces/analytics");
+      RestClient.deleteResource(namespaceUrl + "/tables/n");
+      RestClient.deleteResource(namespaceUrl);
+      try (RESTCatalog other = new RESTCatalog()) {
+        other.initialize(
+            "other", Map.of("uri", catalog.getUrl(), "io-impl", InMemoryFileIO.class.getName()));
+        other.createNamespace(Namespace.of(RestCatalogServer.NAMESPACE));
+      }
 
+      BackupFixture.assertKeyWaits(() -> fixture.getService().submitJob(request));
+      fixture.acceptMismatches();
       assertThatThrownBy(() -> fixture.getService().submitJob(request))
           .hasMessageContaining("lacks its commit");
     }

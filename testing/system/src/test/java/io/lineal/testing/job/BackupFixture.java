@@ -1,6 +1,7 @@
 package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.backup.Backup;
 import io.lineal.backup.Restore;
@@ -8,6 +9,7 @@ import io.lineal.client.JobRequest;
 import io.lineal.client.JobService;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
+import io.lineal.client.Mismatch;
 import io.lineal.coordinator.Coordinator;
 import io.lineal.coordinator.common.CoordinatorConfig;
 import io.lineal.core.error.ErrorCode;
@@ -29,14 +31,18 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.assertj.core.api.ThrowableAssert;
 
 /** A cluster in this process, with backups whose requests a test can interleave with its jobs. */
 final class BackupFixture implements AutoCloseable {
@@ -175,6 +181,53 @@ final class BackupFixture implements AutoCloseable {
       return null;
     }
     return rows.toString();
+  }
+
+  List<Mismatch.Kind> listMismatches() {
+    return getService().listMismatches().stream().map(Mismatch::kind).toList();
+  }
+
+  /** Fails unless there is a mismatch, and none remains after its acceptance. */
+  void acceptMismatches() {
+    assertThat(getService().acceptMismatches()).isNotEmpty();
+    assertThat(listMismatches()).isEmpty();
+  }
+
+  /** Returns once the leader has suspended the job. Fails if the job ends instead. */
+  void waitForSuspension(String jobId) {
+    JobStatus status;
+    do {
+      status = getService().waitForJob(jobId, Duration.ofMillis(10));
+      assertThat(status.state().isTerminal()).as(status.state() + " " + status.sql()).isFalse();
+    } while (status.timeline().stream().noneMatch(event -> event.kind().equals("MISMATCH")));
+    assertThat(getService().listMismatches().getFirst().waitingJobIds()).contains(jobId);
+  }
+
+  /** Cancels a suspended job, as an operator does who knows that it had ended. */
+  JobStatus cancelSuspendedJob(String jobId) {
+    waitForSuspension(jobId);
+    getService().cancelJob(jobId);
+    return getService().waitForJob(jobId, JOB_TIMEOUT);
+  }
+
+  static void assertKeyWaits(ThrowableAssert.ThrowingCallable submit) {
+    assertThatThrownBy(submit)
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN)
+        .hasMessageContaining("lineal mismatch status");
+  }
+
+  /** Stops the cluster, and copies a local directory of a backup as another tool would. */
+  void copyFromBackup(String backupUri, String name) throws IOException {
+    stopCluster();
+    Path target = Uris.convertToPath(roots.get(name));
+    Directories.deleteRecursively(target);
+    Path source = Uris.convertToPath(backupUri).resolve(name);
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, target.resolve(source.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
   }
 
   /** Returns the backup's URI. */

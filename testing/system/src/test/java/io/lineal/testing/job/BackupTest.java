@@ -68,7 +68,7 @@ class BackupTest {
     }
     assertThat(queryRowCounts(warehouse)).isEqualTo("20,20,10");
 
-    checkKeysAppendOnce();
+    checkKeysAppendOnce(false);
 
     // The metadata of the moved tables names files in a directory that no longer exists.
     Files.move(warehouse, directory.resolve("restored-warehouse"));
@@ -82,7 +82,7 @@ class BackupTest {
     Files.move(movedWarehouse, warehouse);
     Files.move(state, directory.resolve("restored-state"));
     restoreBackup("--only=state").getCheckedOutput();
-    checkKeysAppendOnce();
+    checkKeysAppendOnce(true);
   }
 
   @Test
@@ -365,9 +365,11 @@ class BackupTest {
     }
   }
 
-  private void checkKeysAppendOnce() throws Exception {
+  private void checkKeysAppendOnce(boolean isPartialRestore) throws Exception {
     try (ProcessCluster cluster = startCluster()) {
       JobService service = cluster.createClient();
+      assertThat(service.listMismatches().isEmpty()).isEqualTo(!isPartialRestore);
+      assertThat(service.acceptMismatches().isEmpty()).isEqualTo(!isPartialRestore);
       for (String table : TABLES) {
         JobStatus status = service.submitJob(createAppend(table));
         assertThat(status.attached()).as("attached for key " + table).isTrue();

@@ -97,6 +97,7 @@ class RandomBackupTest {
         catalogReset.run();
         fixture.restoreBackup(backupUri);
         fixture.startCluster();
+        assertThat(fixture.listMismatches()).isEmpty();
         checkRestoredState(firstStepCount);
       }
     }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.backup.Backup;
+import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
-import io.lineal.core.error.ErrorCode;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
 import io.lineal.table.catalog.rest.RestCatalogClient;
@@ -60,6 +60,8 @@ class RestoredCatalogTest {
 
     fixture.restoreBackup(backupUri, Backup.WAREHOUSE);
     fixture.startCluster();
+    scripts.forEach(sql -> BackupFixture.assertKeyWaits(() -> fixture.submitJob(sql, sql)));
+    fixture.acceptMismatches();
 
     for (String sql : scripts) {
       assertThatThrownBy(() -> fixture.submitJob(sql, sql)).hasMessageContaining("was restored");
@@ -82,8 +84,8 @@ class RestoredCatalogTest {
     fixture.restoreBackup(backupUri, Backup.STATE);
     fixture.startCluster();
 
-    assertThat(fixture.getService().waitForJob(job.jobId(), BackupFixture.JOB_TIMEOUT).errorCode())
-        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(fixture.cancelSuspendedJob(job.jobId()).state()).isNotEqualTo(JobState.SUCCEEDED);
+    fixture.acceptMismatches();
     assertThat(fixture.queryRows("SHOW VIEWS")).isEqualTo("[]");
   }
 
@@ -186,6 +188,7 @@ class RestoredCatalogTest {
 
     fixture.restoreBackup(backupUri, Backup.STATE);
     fixture.startCluster();
+    fixture.acceptMismatches();
 
     assertThat(fixture.waitForSuccess(job).outputs())
         .map(JobStatus.Output::snapshotId)
@@ -215,6 +218,7 @@ class RestoredCatalogTest {
 
     fixture.restoreBackup(backupUri, Backup.STATE);
     fixture.startCluster();
+    fixture.acceptMismatches();
 
     fixture.waitForSuccess(job);
   }

@@ -7,7 +7,6 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -46,41 +45,38 @@ class RestoredPartsTest {
   void pendingJobContinuesIfBothAreFromOneBackup() throws Exception {
     deleteWarehouse();
 
-    assertThat(restoreParts(backupUri)).isEqualTo(JobState.SUCCEEDED);
+    restoreParts(backupUri);
+
+    fixture.acceptMismatches();
+    fixture.waitForSuccess(pendingJob);
     assertThat(fixture.queryRows("SELECT id FROM t")).isEqualTo("[[2]]");
   }
 
   @Test
-  void cancelledJobStaysStoppedBesideTheWarehouseOfALaterBackup() throws Exception {
+  void cancelledJobWaitsBesideTheWarehouseOfALaterBackup() throws Exception {
     cancelPendingJob();
     String laterBackupUri = fixture.createBackup((_, _) -> {});
     deleteWarehouse();
 
-    assertThat(restoreParts(laterBackupUri)).isEqualTo(JobState.FAILED);
+    restoreParts(laterBackupUri);
+
     assertThat(fixture.queryRows("SELECT id FROM t")).isEqualTo("[[1]]");
   }
 
-  /** The key reports that the rerun's commit is gone, so its user submits the statement again. */
   @Test
-  void jobStaysStoppedIfItsKeyBelongsToARerun() throws Exception {
+  void jobWaitsIfItsKeyBelongsToARerun() throws Exception {
     cancelPendingJob();
     fixture.startWorker();
     fixture.waitForSuccess(fixture.submitJob(OVERWRITE, "key"));
 
-    assertThat(restoreParts(backupUri)).isEqualTo(JobState.FAILED);
+    restoreParts(backupUri);
+
     assertThat(fixture.queryRows("SELECT id FROM t")).isEqualTo("[[1]]");
   }
 
   private void cancelPendingJob() throws Exception {
-    Path marker =
-        directory.resolve("warehouse/t/metadata/lineal-" + pendingJob.jobId() + "/_backed-up");
-    assertThat(marker).exists();
     fixture.getService().cancelJob(pendingJob.jobId());
     assertThat(waitForPendingJob()).isEqualTo(JobState.CANCELLED);
-    // The tables show a cancellation once its cleanup has deleted the backup's marker.
-    while (Files.exists(marker)) {
-      Thread.sleep(10);
-    }
   }
 
   private void deleteWarehouse() throws Exception {
@@ -88,12 +84,11 @@ class RestoredPartsTest {
     Directories.deleteRecursively(directory.resolve("warehouse"));
   }
 
-  /** Returns the final state of the pending job. */
-  private JobState restoreParts(String warehouseBackupUri) throws Exception {
+  private void restoreParts(String warehouseBackupUri) throws Exception {
     fixture.restoreBackup(backupUri, Backup.STATE);
     fixture.restoreBackup(warehouseBackupUri, Backup.WAREHOUSE);
     fixture.startCluster();
-    return waitForPendingJob();
+    fixture.waitForSuspension(pendingJob.jobId());
   }
 
   private JobState waitForPendingJob() throws Exception {

@@ -10,7 +10,6 @@ import io.lineal.core.error.LinealException;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a part of a backup whose time differs from the progress of a pending job or session. */
 @Timeout(120)
@@ -51,7 +49,7 @@ class RestoredProgressTest {
     JobStatus job = interruptJob(sql, rejectedUriPart);
 
     restoreWarehouse(backupUri);
-    fixture.startCluster();
+    acceptAfterSuspension(job);
 
     assertThat(waitForJob(job).errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
     assertThat(fixture.queryRows("SELECT * FROM t")).isEqualTo("[[1]]");
@@ -65,15 +63,6 @@ class RestoredProgressTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A job is pending after its last commit, and the warehouse is restored by other tools, or from a backup without `--state`, to a time before the job created, altered or dropped a table, or changed a view, name or namespace",
-      effect =
-          "The job makes only its remaining changes, and succeeds. Back up `--state` too, and use `lineal restore`")
-  @ExpectedToFail(
-      value = "The table looks like one that another job has dropped",
-      withExceptions = AssertionError.class)
   void jobFindsItsLostTableAfterABackupWithoutTheState() throws Exception {
     assertConflictAfterBackupWithoutState(
         "CREATE TABLE w AS SELECT 2 AS id; CREATE OR REPLACE VIEW live AS SELECT 1 AS a");
@@ -97,17 +86,17 @@ class RestoredProgressTest {
   }
 
   @Test
-  void jobRepeatsTheStepsThatFollowABackupDuringItsCatalogUpdate() throws Exception {
+  void jobFailsIfItLosesTheStepsThatFollowABackupDuringItsCatalogUpdate() throws Exception {
     startCluster(true);
     JobStatus job = interruptJob(SWAP_SQL, "/views/candidate");
     String backupUri = fixture.createBackup((_, _) -> {});
     startRejectingCluster("/views/live").await();
 
     restoreWarehouse(backupUri);
-    fixture.startCluster();
+    acceptAfterSuspension(job);
 
-    fixture.waitForSuccess(job);
-    assertThat(fixture.queryRows(COLORS_SQL)).isEqualTo("[[green, blue]]");
+    assertThat(waitForJob(job).errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
+    assertThat(fixture.queryRows("SELECT * FROM spare, candidate")).isEqualTo("[[blue, green]]");
   }
 
   @Test
@@ -119,7 +108,7 @@ class RestoredProgressTest {
 
     restoreWarehouse(backupUri);
     restoreWarehouse(laterBackupUri);
-    fixture.startCluster();
+    acceptAfterSuspension(job);
 
     fixture.waitForSuccess(job);
     assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[3]]");
@@ -147,7 +136,7 @@ class RestoredProgressTest {
     String rows = fixture.queryRows("SELECT * FROM u");
 
     fixture.restoreBackup(laterBackupUri, Backup.STATE);
-    fixture.startCluster();
+    acceptAfterSuspension(job);
 
     fixture.waitForSuccess(job);
     assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[3]]");
@@ -173,7 +162,7 @@ class RestoredProgressTest {
     JobStatus job = interruptJob(sql, "/views/live");
 
     restoreWarehouse(backupUri);
-    fixture.startCluster();
+    acceptAfterSuspension(job);
 
     assertThat(waitForJob(job).errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
     assertThat(fixture.queryRows(COLORS_SQL)).isEqualTo("[[blue, green]]");
@@ -198,10 +187,16 @@ class RestoredProgressTest {
       BackupFixture.emptyNamespace(catalog, RestCatalogServer.NAMESPACE);
     }
     fixture.restoreBackup(backupUri, Backup.STATE, Backup.WAREHOUSE);
-    fixture.startCluster();
+    acceptAfterSuspension(job);
 
     fixture.waitForSuccess(job);
     fixture.waitForSuccess(submitJob("SELECT assert_true(sum(id) = 3) FROM " + name, tables));
+  }
+
+  private void acceptAfterSuspension(JobStatus job) throws InterruptedException {
+    fixture.startCluster();
+    fixture.waitForSuspension(job.jobId());
+    fixture.acceptMismatches();
   }
 
   private void startCluster(boolean hasRestCatalog) throws Exception {

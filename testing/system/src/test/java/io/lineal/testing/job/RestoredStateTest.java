@@ -6,8 +6,6 @@ import io.lineal.backup.Backup;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
 import io.lineal.testing.faults.CrashFunctions;
@@ -24,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Gives a cluster a state directory that is older than its tables. */
@@ -35,7 +34,8 @@ class RestoredStateTest {
 
   @TempDir private Path directory;
   @AutoClose private BackupFixture fixture;
-  private BackupFixture.RequestListener backupListener = (_, _) -> {};
+  private boolean usesRestoreCommand = true;
+  private boolean backupHasWarehouse = true;
   private String restoredStateName = "state";
 
   /** Leaves the cluster without a worker, so that a job stays pending. */
@@ -83,9 +83,9 @@ class RestoredStateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"INTO, true, [[13]]", "OVERWRITE, true, [[10]]", "OVERWRITE, false, [[10]]"})
-  void slowJobContinuesAfterAnotherJobHasWrittenItsTable(
-      String mode, boolean isMarked, String expectedRows) throws Exception {
+  @CsvSource({"INTO, [[13]]", "OVERWRITE, [[10]]"})
+  void slowJobContinuesAfterAnotherJobHasWrittenItsTable(String mode, String expectedRows)
+      throws Exception {
     Path releaseFile = directory.resolve("release");
     Path jar =
         Files.write(directory.resolve("a.jar"), FunctionJars.createJar(CrashFunctions.class));
@@ -104,8 +104,7 @@ class RestoredStateTest {
                     Map.of(),
                     List.of(Uris.convertToUri(jar)),
                     null));
-    String backupUri =
-        fixture.createBackup(isMarked ? backupListener : RestoredStateTest::denyMarkers);
+    String backupUri = fixture.createBackup((_, _) -> {});
     fixture.startWorker();
     fixture.runJob(APPEND);
 
@@ -116,111 +115,74 @@ class RestoredStateTest {
     assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo(expectedRows);
   }
 
-  @Test
-  void cancelledOverwriteStaysCancelledAfterACommitToAnotherTable() throws Exception {
-    assertThat(restoreCancelledOverwrite("CREATE TABLE u AS SELECT 1 AS id")).isEqualTo("[[1]]");
-  }
-
-  @Test
-  void cancelledOverwriteKeepsTheRowsOfALaterJob() throws Exception {
-    assertThat(restoreCancelledOverwrite(APPEND)).isEqualTo("[[3]]");
-  }
-
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.LOST_DATA,
-      trigger =
-          "A job that its backup could not mark, as in a backup of 0.4.0, is cancelled afterwards, no commit follows, and only `--state` is restored",
-      effect =
-          "The job runs after all. `restore` names it; cancel it again before you start the workers")
-  @ExpectedToFail(
-      value = "The backup and the tables are those of a job that still runs",
-      withExceptions = AssertionError.class)
-  void cancelledOverwriteStaysCancelledAfterAReadOnlyBackup() throws Exception {
-    backupListener = RestoredStateTest::denyMarkers;
-
-    assertThat(restoreCancelledOverwrite("SELECT 1")).isEqualTo("[[1]]");
-  }
-
-  @Test
-  void unmarkedOverwriteStaysCancelledAfterACommitToAnotherTable() throws Exception {
-    backupListener = RestoredStateTest::denyMarkers;
-
-    assertThat(restoreCancelledOverwrite("CREATE TABLE u AS SELECT 1 AS id")).isEqualTo("[[1]]");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"INTO, [[3]]", "OVERWRITE, [[2]]"})
-  void unmarkedJobContinues(String mode, String expectedRows) throws Exception {
-    JobStatus job = fixture.submitJob("INSERT %s t SELECT 2".formatted(mode), null);
-
-    restoreState(fixture.createBackup(RestoredStateTest::denyMarkers));
-
-    fixture.waitForSuccess(job);
-    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo(expectedRows);
-  }
-
-  /** Like a commit of release 0.4.0, that of another cluster does not list the pending job. */
   @ParameterizedTest
   @CsvSource({
-    "INSERT OVERWRITE t SELECT 10, FAILED,    [[3]]",
-    "INSERT INTO t SELECT 2,       FAILED,    [[3]]",
-    "INSERT INTO t SELECT 10,      SUCCEEDED, [[13]]"
+    "true,  SELECT 1,                         [[1]]",
+    "false, SELECT 1,                         [[1]]",
+    "true,  CREATE TABLE u AS SELECT 1 AS id, [[1]]",
+    "false, CREATE TABLE u AS SELECT 1 AS id, [[1]]",
+    "true,  INSERT INTO t SELECT 2,           [[3]]",
+    "false, INSERT INTO t SELECT 2,           [[3]]"
   })
-  void unmarkedJobNeitherReplacesNorRepeatsAnotherWritersCommit(
-      String sql, JobState expectedState, String expectedRows) throws Exception {
-    assertThat(restoreAfterAnotherWriter(sql)).isEqualTo(expectedState);
-    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo(expectedRows);
+  void cancelledOverwriteWaits(boolean usesCommand, String laterSql, String expectedRows)
+      throws Exception {
+    usesRestoreCommand = usesCommand;
+
+    assertThat(restoreCancelledOverwrite(laterSql)).isEqualTo(expectedRows);
   }
 
-  private JobState restoreAfterAnotherWriter(String sql) throws Exception {
-    String jobId = fixture.submitJob(sql, null).jobId();
-    String backupUri = fixture.createBackup(RestoredStateTest::denyMarkers);
+  @ParameterizedTest
+  @CsvSource({
+    "INSERT OVERWRITE t SELECT 10, [[10]]",
+    "INSERT INTO t SELECT 2,       [[5]]",
+    "INSERT INTO t SELECT 10,      [[13]]"
+  })
+  void jobWaitsAndThenContinuesAfterAnotherWritersCommit(String sql, String expectedRows)
+      throws Exception {
+    JobStatus job = fixture.submitJob(sql, null);
+    String backupUri = fixture.createBackup((_, _) -> {});
     fixture.stopCluster();
     String stateUri = fixture.roots.put(Backup.STATE, getUri("other-state"));
     fixture.startCluster();
     fixture.runJob(APPEND);
     fixture.roots.put(Backup.STATE, stateUri);
 
-    restoreState(backupUri);
+    startRestoredState(backupUri);
 
-    return fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT).state();
+    fixture.waitForSuspension(job.jobId());
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[3]]");
+    fixture.acceptMismatches();
+    fixture.waitForSuccess(job);
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo(expectedRows);
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.FAILURE,
-      trigger =
-          "Only `--state` is restored, and a pending job that its backup could not mark would replace or repeat a later commit of release 0.4.0, another cluster, a standalone run or another engine",
-      effect =
-          "The job fails with `COMMIT_CONFLICT`, even if it had not been cancelled. Submit it again")
-  @ExpectedToFail(
-      value = "The backup and the tables are those of a cancelled job",
-      withExceptions = AssertionError.class)
-  void unmarkedOverwriteContinuesAfterAnotherWritersCommit() throws Exception {
-    assertThat(restoreAfterAnotherWriter("INSERT OVERWRITE t SELECT 10"))
-        .isEqualTo(JobState.SUCCEEDED);
-  }
-
-  @Test
-  void unmarkedExportOutsideTheBackupKeepsALaterExport() throws Exception {
+  /** The warehouse returns with the state, but the job's directory is not in the backup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancelledExportOutsideTheBackupKeepsALaterExport(boolean restoresWarehouse)
+      throws Exception {
     Files.createDirectory(directory.resolve("exports"));
     String sql = "INSERT OVERWRITE DIRECTORY '" + getUri("exports/e") + "' USING parquet SELECT ";
     String jobId = fixture.submitJob(sql + "0 AS id", null).jobId();
-    String backupUri = fixture.createBackup(RestoredStateTest::denyMarkers);
+    String backupUri = fixture.createBackup((_, _) -> {});
     fixture.getService().cancelJob(jobId);
     fixture.startWorker();
     fixture.runJob(sql + "5 AS id");
 
-    restoreState(backupUri);
+    fixture.restoreBackup(
+        backupUri, Backup.STATE, restoresWarehouse ? Backup.WAREHOUSE : Backup.STATE);
+    fixture.startCluster();
 
-    fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT);
+    fixture.cancelSuspendedJob(jobId);
+    fixture.acceptMismatches();
     assertThat(fixture.queryRows("SELECT id FROM parquet.`%s`".formatted(getUri("exports/e"))))
         .isEqualTo("[[5]]");
   }
 
-  @Test
-  void relocatedStateKeepsACancellation() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void relocatedStateKeepsACancellation(boolean usesCommand) throws Exception {
+    usesRestoreCommand = usesCommand;
     restoredStateName = "new-state";
 
     assertThat(restoreCancelledOverwrite(APPEND)).isEqualTo("[[3]]");
@@ -258,6 +220,7 @@ class RestoredStateTest {
 
     fixture.startCluster();
 
+    fixture.acceptMismatches();
     assertThat(fixture.submitJob(APPEND, "key").jobId()).isEqualTo(job.jobId());
   }
 
@@ -270,21 +233,22 @@ class RestoredStateTest {
         Map.of("t", getUri("warehouse/t") + "?data_directory=" + directory.resolve("bulk")));
   }
 
-  @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "Only `--state` is restored, a later job with a submission key has its transaction outside the backup's directories, its snapshot has expired, and its table is outside too or has lost that version",
-      effect = "The key runs again. Back up each table and data directory with `--include`")
-  @ExpectedToFail(
-      value = "Nothing that the restore reads names the transaction",
-      withExceptions = AssertionError.class)
-  void keyOfAnExpiredSnapshotOutsideTheBackupIsKnown() throws Exception {
-    String warehouseUri = fixture.roots.remove(Backup.WAREHOUSE);
-    String backupUri = fixture.createBackup((_, _) -> {});
-    fixture.roots.put(Backup.WAREHOUSE, warehouseUri);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyOfAnExpiredSnapshotOutsideTheBackupWaits(boolean usesCommand) throws Exception {
+    usesRestoreCommand = usesCommand;
+    backupHasWarehouse = false;
+    String backupUri = createBackup();
+    fixture.startWorker();
+    JobStatus job = fixture.waitForSuccess(fixture.submitJob(APPEND, "key"));
+    fixture.runJob(APPEND_AND_EXPIRE);
 
-    checkKeyOutlivesRestore(backupUri, Map.of());
+    startRestoredState(backupUri);
+
+    BackupFixture.assertKeyWaits(() -> fixture.submitJob(APPEND, "key"));
+    assertThat(fixture.getService().listMismatches().getLast().affectedJobIds())
+        .contains(job.jobId());
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[103]]");
   }
 
   private void checkKeyOutlivesRestore(String backupUri, Map<String, String> tables)
@@ -301,8 +265,7 @@ class RestoredStateTest {
 
   @Test
   void cancelledOverwriteStaysCancelledAfterABackupOfTheStateAlone() throws Exception {
-    String warehouseUri = fixture.roots.remove(Backup.WAREHOUSE);
-    backupListener = (_, _) -> fixture.roots.put(Backup.WAREHOUSE, warehouseUri);
+    backupHasWarehouse = false;
 
     assertThat(restoreCancelledOverwrite("SELECT 1")).isEqualTo("[[1]]");
   }
@@ -310,39 +273,48 @@ class RestoredStateTest {
   @Test
   void pendingJobContinuesAfterABackupOfTheStateAlone() throws Exception {
     JobStatus job = fixture.submitJob(APPEND, null);
-    String warehouseUri = fixture.roots.remove(Backup.WAREHOUSE);
-    String backupUri = fixture.createBackup((_, _) -> {});
-    fixture.roots.put(Backup.WAREHOUSE, warehouseUri);
+    backupHasWarehouse = false;
 
-    restoreState(backupUri);
+    restoreState(createBackup());
 
     fixture.waitForSuccess(job);
   }
 
-  @Test
-  void cancelledOverwriteStaysCancelledWithoutItsCleanup() throws Exception {
-    // Cleanup lists the job's data files before it deletes anything.
-    assertThat(restoreAfterOutage("data")).isEqualTo("[[1]]");
+  /** Cleanup lists the job's data files before it deletes anything. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, t/data",
+    "false, t/data",
+    "true, t/metadata",
+    "false, t/metadata",
+    "true, .lineal-counters"
+  })
+  void overwriteThatWasCancelledInAnOutageWaits(boolean usesCommand, String path) throws Exception {
+    usesRestoreCommand = usesCommand;
+
+    assertThat(restoreAfterOutage(path)).isEqualTo("[[1]]");
   }
 
   @Test
   @KnownIssue(
       category = KnownIssue.Category.LOST_DATA,
       trigger =
-          "A job is pending during a backup and is then cancelled, its table is unavailable from then until `--state` is lost, and only `--state` is restored",
+          "A pending job is cancelled, its whole warehouse is unavailable from then until `--state` is lost, and another tool than `lineal restore` restores only `--state`",
       effect = "The job runs after all. Cancel it again before you start the workers")
   @ExpectedToFail(
-      value = "Only the lost log had the cancellation",
+      value = "The state and the warehouse are those of a crash before the cancellation",
       withExceptions = AssertionError.class)
-  void overwriteThatWasCancelledInAnOutageStaysCancelled() throws Exception {
-    assertThat(restoreAfterOutage("metadata")).isEqualTo("[[1]]");
+  void overwriteThatWasCancelledWithoutItsCounterWaitsAfterACopy() throws Exception {
+    usesRestoreCommand = false;
+
+    assertThat(restoreAfterOutage(".lineal-counters")).isEqualTo("[[1]]");
   }
 
   /** Returns the table's sum after a cancellation during which a link loop hides a directory. */
-  private String restoreAfterOutage(String directoryName) throws Exception {
+  private String restoreAfterOutage(String path) throws Exception {
     String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
     String backupUri = fixture.createBackup((_, _) -> {});
-    Path unavailableDirectory = directory.resolve("warehouse/t").resolve(directoryName);
+    Path unavailableDirectory = directory.resolve("warehouse").resolve(path);
     Path movedDirectory = Files.move(unavailableDirectory, directory.resolve("moved"));
     Files.createSymbolicLink(unavailableDirectory, unavailableDirectory);
     fixture.getService().cancelJob(jobId);
@@ -351,29 +323,7 @@ class RestoredStateTest {
     Files.delete(unavailableDirectory);
     Files.move(movedDirectory, unavailableDirectory);
 
-    restoreState(backupUri);
-
-    fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT);
-    return fixture.queryRows("SELECT sum(id) FROM t");
-  }
-
-  @Test
-  void cleanupOfACancelledJobDeletesItsBackupMarker() throws Exception {
-    String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
-    fixture.createBackup((_, _) -> {});
-    Path marker = directory.resolve("warehouse/t/metadata/lineal-" + jobId + "/_backed-up");
-    assertThat(marker).exists();
-
-    fixture.getService().cancelJob(jobId);
-
-    while (Files.exists(marker)) {
-      Thread.sleep(10);
-    }
-  }
-
-  @Test
-  void cancelledOverwriteOfAnUnchangedTableStaysCancelled() throws Exception {
-    assertThat(restoreCancelledOverwrite("SELECT 1")).isEqualTo("[[1]]");
+    return restoreAndCancel(backupUri, jobId);
   }
 
   @Test
@@ -396,7 +346,7 @@ class RestoredStateTest {
   /** Returns the table's sum once the restored job has ended. */
   private String restoreCancelledOverwrite(String laterSql) throws Exception {
     String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
-    String backupUri = fixture.createBackup(backupListener);
+    String backupUri = createBackup();
     fixture.getService().cancelJob(jobId);
     assertThat(fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT).state())
         .isEqualTo(JobState.CANCELLED);
@@ -406,25 +356,41 @@ class RestoredStateTest {
     // Ends the cleanup, which closes the job's transaction and then deletes that decision.
     Directories.deleteRecursively(directory.resolve("warehouse/t/metadata/lineal-" + jobId));
 
-    restoreState(backupUri);
+    return restoreAndCancel(backupUri, jobId);
+  }
 
-    fixture.getService().waitForJob(jobId, BackupFixture.JOB_TIMEOUT);
+  private String restoreAndCancel(String backupUri, String jobId) throws Exception {
+    startRestoredState(backupUri);
+    assertThat(fixture.cancelSuspendedJob(jobId).state()).isEqualTo(JobState.CANCELLED);
+    fixture.acceptMismatches();
     return fixture.queryRows("SELECT sum(id) FROM t");
   }
 
+  private String createBackup() {
+    String warehouseUri = fixture.roots.get(Backup.WAREHOUSE);
+    if (!backupHasWarehouse) {
+      fixture.roots.remove(Backup.WAREHOUSE);
+    }
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.roots.put(Backup.WAREHOUSE, warehouseUri);
+    return backupUri;
+  }
+
   private void restoreState(String backupUri) throws Exception {
+    startRestoredState(backupUri);
+    fixture.acceptMismatches();
+  }
+
+  private void startRestoredState(String backupUri) throws Exception {
     fixture.stopCluster();
     Directories.deleteRecursively(directory.resolve("state"));
     fixture.roots.put(Backup.STATE, getUri(restoredStateName));
-    fixture.restoreBackup(backupUri, Backup.STATE);
-    fixture.startCluster();
-  }
-
-  /** Gives a backup no markers, like one of release 0.4.0 or of a user who can only read. */
-  private static void denyMarkers(String methodName, String uri) {
-    if (methodName.startsWith("put") && uri.endsWith("/_backed-up") && !uri.contains("/backup-")) {
-      throw new LinealException(ErrorCode.ACCESS_DENIED, "Cannot write " + uri);
+    if (usesRestoreCommand) {
+      fixture.restoreBackup(backupUri, Backup.STATE);
+    } else {
+      fixture.copyFromBackup(backupUri, Backup.STATE);
     }
+    fixture.startCluster();
   }
 
   private String getUri(String name) {

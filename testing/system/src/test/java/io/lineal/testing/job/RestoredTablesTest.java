@@ -9,7 +9,6 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
-import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeats submission keys after their tables were restored, or while those are missing. */
 @Timeout(120)
@@ -66,6 +64,7 @@ class RestoredTablesTest {
 
     restoreWarehouse(backupUri);
 
+    fixture.acceptMismatches();
     checkKeyReportsSuccess(earlierSql);
     scripts.forEach(this::checkKeyIsRefused);
   }
@@ -83,18 +82,11 @@ class RestoredTablesTest {
 
     restoreWarehouse(backupUri);
 
+    fixture.acceptMismatches();
     checkKeyIsRefused(sql);
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "The warehouse is restored from a backup without `--state`, a later job with a submission key has altered a table in a transaction outside the warehouse, and that table gets another commit",
-      effect = "The key still reports success. Back up `--state` too")
-  @ExpectedToFail(
-      value = "A table keeps no trace of an alteration",
-      withExceptions = AssertionError.class)
   void keyDoesNotReportALostAlterationAfterALaterCommit() throws Exception {
     String backupUri = createBackup(false);
     String sql = EXTERNAL_WRITE + "; ALTER TABLE t ADD COLUMN name STRING";
@@ -103,6 +95,8 @@ class RestoredTablesTest {
     restoreWarehouse(backupUri);
     fixture.runJob(APPEND);
 
+    BackupFixture.assertKeyWaits(() -> submitKeyedJob(sql));
+    fixture.acceptMismatches();
     checkKeyIsRefused(sql);
   }
 
@@ -112,10 +106,11 @@ class RestoredTablesTest {
     runKeyedJob(APPEND);
     String newerUri = createBackup(true);
     restoreWarehouse(olderUri);
-    checkKeyIsRefused(APPEND);
+    BackupFixture.assertKeyWaits(() -> submitKeyedJob(APPEND));
 
     restoreWarehouse(newerUri);
 
+    fixture.acceptMismatches();
     checkKeyReportsSuccess(APPEND);
   }
 
@@ -159,6 +154,7 @@ class RestoredTablesTest {
     fixture.restoreBackup(backupUri, Backup.STATE);
     fixture.startCluster();
 
+    fixture.acceptMismatches();
     checkKeyReportsSuccess(sql);
   }
 

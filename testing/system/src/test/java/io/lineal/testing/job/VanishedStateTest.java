@@ -1,31 +1,23 @@
 package io.lineal.testing.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
-import io.lineal.core.error.ErrorCode;
-import io.lineal.core.error.LinealException;
-import io.lineal.core.table.Volume;
+import io.lineal.client.Mismatch;
 import io.lineal.fixtures.MinioServer;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.testsupport.Slow;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rename stands for the unmount of the state directory, which no process knows as a mount. */
 class VanishedStateTest {
@@ -52,9 +44,7 @@ class VanishedStateTest {
 
   @Test
   void keyIsRefusedUntilTheStateReturns() throws Exception {
-    assertThatThrownBy(() -> fixture.submitJob(APPEND, "key"))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT)
-        .hasMessageContaining(findMarker().toString());
+    BackupFixture.assertKeyWaits(() -> fixture.submitJob(APPEND, "key"));
     fixture.stopCluster();
     Directories.deleteRecursively(directory.resolve("state"));
     Files.move(directory.resolve("disk"), directory.resolve("state"));
@@ -67,8 +57,7 @@ class VanishedStateTest {
 
   @Test
   void keyOfAChangeWithoutATableIsRefused() {
-    assertThatThrownBy(() -> fixture.submitJob("CREATE NAMESPACE n", "other"))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_ARGUMENT);
+    BackupFixture.assertKeyWaits(() -> fixture.submitJob("CREATE NAMESPACE n", "other"));
   }
 
   @Test
@@ -84,24 +73,31 @@ class VanishedStateTest {
   }
 
   @Test
-  void deletionOfTheMarkerAcceptsTheNewState() throws IOException {
-    Files.delete(findMarker());
-
+  void twoClustersWithOnePathNeedOneAcceptance() throws Exception {
+    fixture.acceptMismatches();
     fixture.waitForSuccess(fixture.submitJob(APPEND, "next"));
+    fixture.stopCluster();
+    Directories.deleteRecursively(directory.resolve("state"));
+    Files.move(directory.resolve("disk"), directory.resolve("state"));
+    fixture.startCluster();
 
-    assertThat(findMarker()).hasContent(readStateId());
+    assertThat(fixture.listMismatches()).isEmpty();
+    fixture.waitForSuccess(fixture.submitJob(APPEND, "third"));
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[104]]");
   }
 
   @Test
-  void markerCanNameTwoClustersWithOnePath() throws IOException {
-    assertThatThrownBy(() -> fixture.submitJob(APPEND, "next"))
-        .isInstanceOf(LinealException.class)
-        .hasMessageContaining("add the line " + readStateId());
-    Files.writeString(findMarker(), readStateId(), StandardOpenOption.APPEND);
+  void noticesAStateThatRanOnlyJobsWithoutAKey() throws Exception {
+    fixture.stopCluster();
+    try (BackupFixture other = createFixture("other-state")) {
+      other.startCluster();
+      other.runJob(APPEND);
+      other.stopCluster();
+      Directories.deleteRecursively(directory.resolve("other-state"));
+      other.startCluster();
 
-    fixture.waitForSuccess(fixture.submitJob(APPEND, "next"));
-
-    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[103]]");
+      assertThat(other.listMismatches()).containsExactly(Mismatch.Kind.OLDER_STATE);
+    }
   }
 
   @Test
@@ -115,26 +111,16 @@ class VanishedStateTest {
                   .replace("INTO t", "INTO analytics.n")
                   .replace("'t'", "'analytics.n'"));
 
-      assertThatThrownBy(() -> fixture.getService().submitJob(request))
-          .hasMessageContaining(Volume.CLUSTER_MARKER_PREFIX);
+      BackupFixture.assertKeyWaits(() -> fixture.getService().submitJob(request));
     }
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A coordinator starts without the file system of `--state`, on a machine that [does not know that mount](operations.md#mounts), and a job with a used submission key changes only the names, views or namespaces of a REST catalog",
-      effect = "The job runs again, as every resubmitted job does in Spark")
-  @ExpectedToFail(
-      value = "The job writes no directory that could hold a marker",
-      withExceptions = AssertionError.class)
   void keyOfAChangeInARestCatalogIsRefused() throws Exception {
     try (RestCatalogServer catalog = createCatalog()) {
       JobRequest request = runKeyAndLoseState(catalog, "CREATE NAMESPACE n", "DROP NAMESPACE n");
 
-      assertThatThrownBy(() -> fixture.getService().submitJob(request))
-          .hasMessageContaining(Volume.CLUSTER_MARKER_PREFIX);
+      BackupFixture.assertKeyWaits(() -> fixture.getService().submitJob(request));
     }
   }
 
@@ -160,8 +146,7 @@ class VanishedStateTest {
       Directories.deleteRecursively(directory.resolve("remote-state"));
       remote.startCluster();
 
-      assertThatThrownBy(() -> remote.submitJob(sql, "third"))
-          .hasMessageContaining(Volume.CLUSTER_MARKER_PREFIX);
+      BackupFixture.assertKeyWaits(() -> remote.submitJob(sql, "third"));
     }
   }
 
@@ -171,10 +156,11 @@ class VanishedStateTest {
 
   private JobRequest runKeyAndLoseState(RestCatalogServer catalog, String sql, String laterSql)
       throws Exception {
-    JobRequest request = new JobRequest(sql, Map.of(), catalog.getUrl()).withSubmissionKey("rest");
+    String warehouse = catalog.getUrl() + "?namespace=" + RestCatalogServer.NAMESPACE;
+    JobRequest request = new JobRequest(sql, Map.of(), warehouse).withSubmissionKey("rest");
     fixture.waitForSuccess(fixture.getService().submitJob(request));
     fixture.waitForSuccess(
-        fixture.getService().submitJob(new JobRequest(laterSql, Map.of(), catalog.getUrl())));
+        fixture.getService().submitJob(new JobRequest(laterSql, Map.of(), warehouse)));
     fixture.stopCluster();
     Directories.deleteRecursively(directory.resolve("state"));
     fixture.startCluster();
@@ -187,18 +173,5 @@ class VanishedStateTest {
         Map.of(),
         Uris.convertToUri(directory.resolve(stateName)),
         Uris.convertToUri(directory.resolve("warehouse")));
-  }
-
-  private String readStateId() throws IOException {
-    return Files.readString(directory.resolve("state/put-if-absent-probe"));
-  }
-
-  private Path findMarker() throws IOException {
-    try (Stream<Path> files = Files.list(directory.resolve("warehouse"))) {
-      return files
-          .filter(file -> file.getFileName().toString().startsWith(Volume.CLUSTER_MARKER_PREFIX))
-          .findFirst()
-          .orElseThrow();
-    }
   }
 }

@@ -132,6 +132,20 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/ClusterStatus" } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/mismatches:
+    get:
+      operationId: listMismatches
+      summary: Compares the state directory with its warehouses. Needs the role admin.
+      responses:
+        "200": { $ref: "#/components/responses/Mismatches" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/mismatches/accept:
+    post:
+      operationId: acceptMismatches
+      summary: Lets the waiting jobs and submission keys continue, and returns what it has accepted. Needs the role admin.
+      responses:
+        "200": { $ref: "#/components/responses/Mismatches" }
+        default: { $ref: "#/components/responses/Error" }
   /metrics:
     get:
       operationId: getMetrics
@@ -176,6 +190,11 @@ components:
       content:
         application/json: { schema: { $ref: "#/components/schemas/JobRequest" } }
   responses:
+    Mismatches:
+      description: Empty if the state directory and its warehouses agree.
+      content:
+        application/json:
+          schema: { type: array, items: { $ref: "#/components/schemas/Mismatch" } }
     JobStatus:
       description: The job's progress, or its report once it has ended.
       content:
@@ -392,6 +411,13 @@ components:
         cpu_seconds: { type: number }
         metadata: { $ref: "#/components/schemas/JobMetadata" }
         progress: { $ref: "#/components/schemas/JobProgress" }
+    Mismatch:
+      type: object
+      properties:
+        kind: { type: string, enum: [PARTIAL_RESTORE, OLDER_STATE, OLDER_WAREHOUSE] }
+        warehouse: { type: [string, "null"], description: Null if the mismatch concerns all jobs. }
+        affected_job_ids: { type: array, items: { type: string }, description: Recent jobs whose changes or whose end one side lacks. }
+        waiting_job_ids: { type: array, items: { type: string } }
     ClusterStatus:
       type: object
       properties:

@@ -15,6 +15,7 @@ import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogClient;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.ChangeContext;
+import io.lineal.table.catalog.CounterMarks;
 import io.lineal.table.catalog.IcebergViews;
 import io.lineal.table.catalog.PendingCreations;
 import io.lineal.table.iceberg.IcebergErrors;
@@ -70,6 +71,11 @@ public final class DirectoryCatalogClient implements CatalogClient {
   @Override
   public String getUri() {
     return rootUri;
+  }
+
+  @Override
+  public CounterMarks openCounterMarks() {
+    return new DirectoryCounterMarks(store, getUri());
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.lineal.storage.Uris;
 import io.lineal.table.catalog.CatalogCapability;
 import io.lineal.table.catalog.CatalogNames;
 import io.lineal.table.catalog.ChangeContext;
+import io.lineal.table.catalog.CounterMarks;
 import io.lineal.table.catalog.IcebergViews;
 import io.lineal.table.catalog.ServiceCatalogClient;
 import io.lineal.table.catalog.ViewOrigin;
@@ -61,6 +62,12 @@ public final class RestCatalogClient extends ServiceCatalogClient {
   }
 
   @Override
+  public CounterMarks openCounterMarks() {
+    return new RestCounterMarks(
+        formatUrl(Namespace.of(getDefaultNamespace().toArray(String[]::new))));
+  }
+
+  @Override
   public @Nullable Map<String, String> loadNamespace(Namespace namespace) {
     if (namespace.isEmpty()) {
       return Map.of();
@@ -74,7 +81,12 @@ public final class RestCatalogClient extends ServiceCatalogClient {
         .path("properties")
         .properties()
         .forEach(entry -> properties.put(entry.getKey(), entry.getValue().asText()));
-    properties.keySet().removeIf(key -> key.startsWith(NameTombstones.PROPERTY_PREFIX));
+    properties
+        .keySet()
+        .removeIf(
+            key ->
+                key.startsWith(NameTombstones.PROPERTY_PREFIX)
+                    || key.startsWith(RestCounterMarks.PROPERTY_PREFIX));
     return properties;
   }
 

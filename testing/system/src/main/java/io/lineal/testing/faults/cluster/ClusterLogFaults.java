@@ -22,7 +22,7 @@ public record ClusterLogFaults(ProxiedCluster cluster, Path state, HistoryFile h
   private static final String CHECKPOINT_DIRECTORY = "checkpoints";
 
   private static final List<String> RESTORED_DIRECTORIES =
-      List.of("log", "history-v1", "submission-keys-v1", "jars-v1");
+      List.of("log", "history-v1", "submission-keys-v1", "jars-v1", "counters-v1");
 
   private static final long CLEANUP_MILLIS = 1000;
 
@@ -67,6 +67,8 @@ public record ClusterLogFaults(ProxiedCluster cluster, Path state, HistoryFile h
     kinds.forEach(
         kind ->
             history.recordEvent(new HistoryEvent.FaultEnd(history.getTimeMillis(), kind.name())));
+    // The operator lets every pending job continue, so the checker sees what those jobs then do.
+    cluster.createClient().acceptMismatches();
   }
 
   /** The copy has no worker, so its jobs end only by adopting their commits or by cancellation. */

@@ -1,6 +1,5 @@
-package io.lineal.connect.session;
+package io.lineal.coordinator.common;
 
-import io.lineal.coordinator.common.StateLayout;
 import io.lineal.storage.Store;
 import io.lineal.storage.Uris;
 import java.util.List;
@@ -20,7 +19,7 @@ public final class RestoredSessions {
     }
   }
 
-  static boolean hasMarker(String sessionUri, List<Store.ObjectInfo> objects) {
+  public static boolean hasMarker(String sessionUri, List<Store.ObjectInfo> objects) {
     String markerUri = Uris.resolveUri(sessionUri, MARKER_NAME);
     return objects.stream().map(Store.ObjectInfo::uri).anyMatch(markerUri::equals);
   }
