@@ -316,7 +316,9 @@ public final class ElectedLeadership implements Leadership {
     Leader current = leader;
     if (current != null) {
       current.getHistory().expireObjects(config.historyRetention(), clock);
-      current.getMismatches().expireMarks(clock.readMillis() - config.historyRetention().toMillis());
+      current
+          .getMismatches()
+          .expireMarks(clock.readMillis() - config.historyRetention().toMillis());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.lineal.coordinator.leader;
 
-import java.util.ArrayList;
 import io.lineal.coordinator.log.FullStoreRecovery;
 import io.lineal.coordinator.log.JobAdmission;
 import io.lineal.coordinator.log.JobUpgrade;
@@ -15,6 +14,7 @@ import io.lineal.storage.log.FencedLog;
 import io.lineal.storage.log.LogPayload;
 import io.lineal.storage.log.ReservedRecord;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -76,12 +76,13 @@ public final class Standby {
       scheduler.replayRecord(record);
     }
     List<JobSubmission> jobs = scheduler.getRunningSubmissions();
-    List<LogRecord> requests = new ArrayList<>(
-        !jobs.isEmpty() && stopRecord.isInherited()
-            ? FullStoreRecovery.createStopRequests(jobs)
-            : context
-                .rejectedEntries()
-                .createStopRequests(jobs.stream().map(JobSubmission::jobId).toList()));
+    List<LogRecord> requests =
+        new ArrayList<>(
+            !jobs.isEmpty() && stopRecord.isInherited()
+                ? FullStoreRecovery.createStopRequests(jobs)
+                : context
+                    .rejectedEntries()
+                    .createStopRequests(jobs.stream().map(JobSubmission::jobId).toList()));
     List<LogRecord> revocations = scheduler.createRevocations();
     if (!revocations.isEmpty() && revocationRecord.isInherited()) {
       requests.addAll(0, revocations);

@@ -96,7 +96,7 @@ class RestoredProgressTest {
     acceptAfterSuspension(job);
 
     assertThat(waitForJob(job).errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
-    assertThat(fixture.queryRows("SELECT * FROM spare, candidate")).isEqualTo("[[blue, green]]");
+    assertThat(fixture.queryRows(COLORS_SQL)).isEqualTo("[[blue, green]]");
   }
 
   @Test
