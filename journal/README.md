@@ -75,6 +75,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [query-limits](query-limits.md) | Limits on planning and memory |
 | [regular-expressions](regular-expressions.md) | An interruptible matcher on UTF-8 |
 | [interval-fields](interval-fields.md) | Spark's interval types |
+| [deferred-columns](deferred-columns.md) | Row ids and default rows as properties of every operator, and lookups placed by cost |
 | [exception-rows](exception-rows.md) | One shuffle of keys, after which only exceptions move |
 | [skewed-owners](skewed-owners.md) | Owners' ranges around the partitions of hot keys |
 | [aligned-exceptions](aligned-exceptions.md) | Two all-to-all exchanges fewer, spread hot keys, and a smaller sample |

@@ -70,7 +70,7 @@ benchmarks/run main_job --seed 1951 --production --running-cluster --engines REL
 With one visitor on half of both inputs (`--rewrite skewed`), the job takes 9.3 s (9.0 to 10.0) against 7.3 (6.6 to 8.4), which is 1.27 times as long; the target is 1.5.
 Those are six runs on a running cluster at `cc7e5246`, whose outputs were not verified; a run on one million clicks was.
 
-One row that differs from another only in its URL refutes the [speculation](../docs/internals/architecture.md#exception-rows) of `DISTINCT`. That job takes 201 CPU s (193 to 210), against 108 (90 to 119) with `distinct.speculation=never`:
+One row that differs from another only in its URL refutes the [speculation](../docs/internals/architecture.md#active-rows) of `DISTINCT`. That job takes 201 CPU s (193 to 210), against 108 (90 to 119) with `distinct.speculation=never`:
 three alternating runs on 8 cores of a loaded machine, with equal row counts. Later writes to the same table do not speculate.
 
 ## Comparison with release 0.2.0

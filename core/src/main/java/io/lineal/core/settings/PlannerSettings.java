@@ -59,7 +59,7 @@ public final class PlannerSettings {
           "scan.late_materialization",
           "auto",
           SettingParsers.createEnumParser(LateMaterialization.class),
-          "Where stages read Parquet columns from the table again, so that shuffles do not carry them: never, output (in the last stage), always (also after an aggregation), exceptions (like output, but only dropped, drawn and matched rows are sent to that stage), or auto, by estimated cost.");
+          "Where stages read columns from the table again, so that shuffles do not carry them: never, output (after the last shuffle), always (also after an aggregation or deduplication, and before a wide column is used), exceptions (like output, but only dropped, drawn and matched rows are sent to that stage), or auto, by estimated cost.");
 
   public static final SettingKey<SpeculationMode> DISTINCT_SPECULATION =
       new SettingKey<>(

@@ -137,7 +137,7 @@ public final class PlacementSearch {
     for (RowSource source : sources) {
       double minSaving =
           stageCost + (Double.isNaN(best.cost()) ? 0 : best.cost() * MIN_SAVED_SHARE);
-      if (!isForced() && byteCount.applyAsDouble(source) * MAX_SAVING_PER_BYTE < minSaving) {
+      if (!hasBudget() || (!isForced() && byteCount.applyAsDouble(source) * MAX_SAVING_PER_BYTE < minSaving)) {
         break;
       }
       try {
@@ -157,6 +157,11 @@ public final class PlacementSearch {
       }
     }
     return best.outputs();
+  }
+
+  /** Each candidate takes column ids, of which the final plan needs some too. */
+  private boolean hasBudget() {
+    return estimateCount < MAX_ESTIMATE_COUNT && !registry.isHalfFull();
   }
 
   private boolean isForced() {
@@ -223,13 +228,18 @@ public final class PlacementSearch {
     }
     rules.add(
         context ->
-            new UnionSources(context, plan -> matchSource(plan, context.estimator()) != null)
+            new UnionSources(context, plan -> canMerge(matchSource(plan, context.estimator())))
                 .rewriteOutputs());
     DeferralContext result = findSource(OutputPlans.copySharedPlans(outputs), source);
     for (int i = 0; i < rules.size() && result != null; i++) {
       result = findSource(ColumnPruner.pruneOutputs(rules.get(i).apply(result)), source);
     }
     return result;
+  }
+
+  /** A join can prune a source of its own at run time, which hides the errors of those rows. */
+  private static boolean canMerge(@Nullable RowSource source) {
+    return source != null && !source.hasFallibleColumn();
   }
 
   /** A rewrite replaces all operators, but no two scans have the same columns. */
@@ -299,7 +309,7 @@ public final class PlacementSearch {
     List<Choice> wideLookups = positions.listWideColumnLookups();
     List<Choice> choices = Lists.concat(wideLookups, positions.listAlternatives());
     Placement placement = start;
-    for (int i = 0; i < choices.size() && estimateCount < MAX_ESTIMATE_COUNT; i++) {
+    for (int i = 0; i < choices.size() && hasBudget(); i++) {
       if (i >= wideLookups.size() && best.cost() / MAX_IMPROVEMENT > rivalCost) {
         break;
       }

@@ -90,6 +90,10 @@ public final class ColumnRegistry {
     return definitions.get(column.index()).position() != null;
   }
 
+  public boolean isHalfFull() {
+    return definitions.size() >= MAX_COLUMN_COUNT / 2;
+  }
+
   public boolean isRowKey(ColumnReference column) {
     return getName(column).equals(ROW_KEY_NAME);
   }
