@@ -10,7 +10,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
-import io.lineal.planner.logical.LogicalNode.Exceptions;
+import io.lineal.planner.logical.LogicalNode.ActiveRows;
 import io.lineal.planner.logical.LogicalNode.Expand;
 import io.lineal.planner.logical.LogicalNode.Explode;
 import io.lineal.planner.logical.LogicalNode.Filter;
@@ -81,7 +81,7 @@ final class ColumnNeeds {
           mapToThemselves(Lists.filter(inputColumns, lookup.columns()::contains));
       case Filter _, Explode _, Expand _, BroadcastHint _ -> mapToThemselves(inputColumns);
       // A lookup would undo the order, and a Python function gets whole rows.
-      case Sort _, Limit _, PythonMap _, Exceptions _ -> Map.of();
+      case Sort _, Limit _, PythonMap _, ActiveRows _ -> Map.of();
       case Scan _, SourceRead _, Values _, Range _ -> Map.of();
     };
   }

@@ -194,7 +194,7 @@ final class DeferredPlanBuilder {
     }
     if (context.isSource(node)) {
       return new IdentifiedPlan(
-          new ActiveRows(propagation).createOperator(input -> getRepeatableInput(input.join())),
+          new ActiveRowSelection(propagation).createOperator(input -> getRepeatableInput(input.join())),
           source.getRowId());
     }
     if (node instanceof SharedRead read) {
@@ -290,8 +290,8 @@ final class DeferredPlanBuilder {
       JoinedInput input = joinedInputs.get(join);
       repeatable =
           input != null
-              ? new ActiveRows(propagation).makeRepeatable(input, other)
-              : Plans.isCheapToRepeat(other) ? other : ActiveRows.shareRows(other);
+              ? new ActiveRowSelection(propagation).makeRepeatable(input, other)
+              : Plans.isCheapToRepeat(other) ? other : ActiveRowSelection.shareRows(other);
       repeatableInputs.put(join, repeatable);
     }
     return repeatable;

@@ -7,7 +7,7 @@ import io.lineal.planner.deferral.RowFlow.Reduced;
 import io.lineal.planner.deferral.RowFlow.Step;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.EquiCondition;
-import io.lineal.planner.logical.ExceptionCriteria.Match;
+import io.lineal.planner.logical.ActiveRowCriteria.Match;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;

@@ -5,7 +5,7 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Expression.Literal;
 import io.lineal.planner.deferral.FlowAnalysis.JoinedInput;
 import io.lineal.planner.logical.EquiCondition;
-import io.lineal.planner.logical.ExceptionCriteria.Match;
+import io.lineal.planner.logical.ActiveRowCriteria.Match;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.statistics.Estimator;

@@ -140,7 +140,7 @@ final class Propagation {
   }
 
   double estimateMatchShare(JoinedInput input) {
-    return ActiveRows.estimateShare(context, input, decisiveJoins.contains(input.join()));
+    return ActiveRowSelection.estimateShare(context, input, decisiveJoins.contains(input.join()));
   }
 
   private Set<LogicalNode> getNodes(Kind kind) {
@@ -354,7 +354,7 @@ final class Propagation {
 
   /** One shuffle of the source's keys must serve the closure and all large inputs. */
   private void checkPartitioning() {
-    JoinedInput misfit = new ActiveRows(this).findUnpartitionedInput();
+    JoinedInput misfit = new ActiveRowSelection(this).findUnpartitionedInput();
     if (misfit != null) {
       Join join = flows.getClosureKeys().isEmpty() ? misfit.join() : flows.getJoinBacks().getLast();
       restoreRows(

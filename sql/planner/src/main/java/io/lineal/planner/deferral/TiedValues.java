@@ -41,7 +41,7 @@ record TiedValues(
   LogicalNode addColumns(
       IdentifiedPlan input, List<ColumnReference> sourceColumns, List<ColumnReference> values) {
     ColumnRegistry registry = context.registry();
-    SharedRead rows = ActiveRows.shareRows(input.plan());
+    SharedRead rows = ActiveRowSelection.shareRows(input.plan());
     PlanCopy counted = PlanCopy.create(rows, registry);
     Aggregation count =
         context

@@ -45,8 +45,8 @@ public sealed interface LogicalNode {
    * They are NULL where {@code rowId} is.
    *
    * @param columns the output, which consists of columns of the input and of the read
-   * @param restoresRows whether the input has the default rows of the source's {@link Exceptions},
-   *     each of which is repeated for all rows of its task that are no exceptions
+   * @param restoresRows whether the input has the default rows of the source's {@link ActiveRows},
+   *     each of which is repeated for all rows of its task that are inactive
    */
   record RowLookup(
       LogicalNode input,
@@ -64,10 +64,10 @@ public sealed interface LogicalNode {
    * @param others the input of each of the criteria's matches
    * @param columns the output, which consists of columns of {@code input}
    */
-  record Exceptions(
+  record ActiveRows(
       SourceRead input,
       List<LogicalNode> others,
-      ExceptionCriteria criteria,
+      ActiveRowCriteria criteria,
       List<ColumnReference> columns)
       implements LogicalNode {}
 
@@ -251,7 +251,7 @@ public sealed interface LogicalNode {
       case Repartition node -> List.of(node.input());
       case BroadcastHint node -> List.of(node.input());
       case RowLookup node -> List.of(node.input());
-      case Exceptions node -> Lists.concat(List.of(node.input()), node.others());
+      case ActiveRows node -> Lists.concat(List.of(node.input()), node.others());
     };
   }
 
@@ -262,7 +262,7 @@ public sealed interface LogicalNode {
       case Aggregate node -> Lists.concat(node.keys(), getDefinedColumns());
       case Union _, PythonMap _ -> getDefinedColumns();
       case RowLookup node -> node.columns();
-      case Exceptions node -> node.columns();
+      case ActiveRows node -> node.columns();
       case Join node when !node.kind().emitsRightColumns() ->
           Lists.concat(node.left().getColumns(), getDefinedColumns());
       default ->
@@ -290,7 +290,7 @@ public sealed interface LogicalNode {
       case Expand node -> node.columns();
       case PythonMap node -> node.columns();
       case Explode node -> List.of(node.index(), node.element());
-      case Filter _, Sort _, Limit _, Repartition _, BroadcastHint _, Exceptions _ -> List.of();
+      case Filter _, Sort _, Limit _, Repartition _, BroadcastHint _, ActiveRows _ -> List.of();
     };
   }
 
@@ -320,7 +320,7 @@ public sealed interface LogicalNode {
               Lists.<Expression>append(List.copyOf(node.keys()), node.call()),
               Ordering.getColumns(Objects.requireNonNullElse(node.groupOrderings(), List.of())));
       case RowLookup node -> List.of(node.rowId());
-      case Exceptions node -> node.criteria().getExpressions();
+      case ActiveRows node -> node.criteria().getExpressions();
       case Repartition node -> List.copyOf(node.keys());
     };
   }
@@ -348,8 +348,8 @@ public sealed interface LogicalNode {
           new Explode(input, node.array(), node.outer(), node.index(), node.element());
       case Repartition node ->
           new Repartition(input, node.keys(), node.partitionCount(), node.position());
-      case Exceptions node ->
-          new Exceptions(
+      case ActiveRows node ->
+          new ActiveRows(
               (SourceRead) input,
               inputs.subList(1, inputs.size()),
               node.criteria(),

@@ -61,7 +61,7 @@ public record PlanCopy(LogicalNode plan, Map<ColumnReference, ColumnReference> c
       case Limit _, BroadcastHint _ -> original;
       case Scan node ->
           new Scan(node.name(), node.table(), node.fields(), columns.apply(node.columns()));
-      case LogicalNode.RowLookup _, LogicalNode.Exceptions _ ->
+      case LogicalNode.RowLookup _, LogicalNode.ActiveRows _ ->
           throw new IllegalStateException("A lookup is added after the last rewrite that copies");
       case Values node ->
           new Values(Lists.map(node.rows(), expressions), columns.apply(node.columns()));

@@ -1,7 +1,7 @@
 package io.lineal.planner.logical;
 
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;
-import io.lineal.planner.logical.LogicalNode.Exceptions;
+import io.lineal.planner.logical.LogicalNode.ActiveRows;
 import io.lineal.planner.logical.LogicalNode.Explode;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
@@ -43,9 +43,9 @@ public final class SourceUsage {
   private record Visit(SharedPlan shared, Position position) {}
 
   private final List<Read> plainReads = new ArrayList<>();
-  private final List<Read> exceptionReads = new ArrayList<>();
+  private final List<Read> sparseReads = new ArrayList<>();
   private final List<Read> lookupReads = new ArrayList<>();
-  private boolean reshufflesExceptions;
+  private boolean reshufflesActiveRows;
   private @Nullable SourceRead completeRead;
 
   public static Map<RowSource, SourceUsage> analyzeOutputs(
@@ -68,16 +68,16 @@ public final class SourceUsage {
     List<LogicalNode> inputs = plan.getInputs();
     switch (plan) {
       case SourceRead read -> getUsage.apply(read).plainReads.add(new Read(read, position));
-      case Exceptions node -> {
-        getUsage.apply(node.input()).exceptionReads.add(new Read(node.input(), position));
+      case ActiveRows node -> {
+        getUsage.apply(node.input()).sparseReads.add(new Read(node.input(), position));
         inputs = node.others();
       }
       case RowLookup lookup -> {
         SourceUsage usage = getUsage.apply(lookup.read());
         usage.lookupReads.add(new Read(lookup.read(), position));
-        usage.reshufflesExceptions |=
+        usage.reshufflesActiveRows |=
             lookup.restoresRows()
-                && Plans.listNodes(lookup.input()).stream().noneMatch(Exceptions.class::isInstance);
+                && Plans.listNodes(lookup.input()).stream().noneMatch(ActiveRows.class::isInstance);
       }
       case SharedRead read when visits.add(new Visit(read.source(), inputPosition)) ->
           inputs = List.of(read.source().getPlan());
@@ -116,7 +116,7 @@ public final class SourceUsage {
 
   private Read getFirstRead() {
     return Collections.min(
-        Lists.concat(exceptionReads, plainReads),
+        Lists.concat(sparseReads, plainReads),
         Comparator.comparingInt(read -> read.position().commitGroup()));
   }
 
@@ -130,13 +130,13 @@ public final class SourceUsage {
     return read == (completeRead != null ? completeRead : getFirstRead().node());
   }
 
-  /** Returns whether all rows reach their consumers through the source's {@link Exceptions}. */
+  /** Returns whether all rows reach their consumers through the source's {@link ActiveRows}. */
   public boolean isOnlySparse() {
     return plainReads.isEmpty();
   }
 
-  /** Returns whether the exceptions are in a shared plan, and so are shuffled before a lookup. */
-  public boolean reshufflesExceptions() {
-    return reshufflesExceptions;
+  /** Returns whether the active rows are in a shared plan, and so are shuffled before a lookup. */
+  public boolean reshufflesActiveRows() {
+    return reshufflesActiveRows;
   }
 }

@@ -119,8 +119,8 @@ public final class ColumnPruner {
               Lists.filter(node.columns(), required::contains),
               node.restoresRows());
       case LogicalNode.SourceRead node -> node.retainColumns(required::contains);
-      case LogicalNode.Exceptions node ->
-          new LogicalNode.Exceptions(
+      case LogicalNode.ActiveRows node ->
+          new LogicalNode.ActiveRows(
               node.input(),
               node.others(),
               node.criteria(),

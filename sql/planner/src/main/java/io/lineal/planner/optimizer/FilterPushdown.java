@@ -82,7 +82,7 @@ record FilterPushdown(ExpressionFactory factory) {
           LogicalNode.PythonMap _,
           LogicalNode.SourceRead _,
           LogicalNode.RowLookup _,
-          LogicalNode.Exceptions _ ->
+          LogicalNode.ActiveRows _ ->
           pushOnColumns(plan, Predicates.orderByCost(conjuncts), List.of());
     };
   }

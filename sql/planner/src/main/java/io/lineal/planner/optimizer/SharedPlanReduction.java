@@ -117,9 +117,9 @@ public final class SharedPlanReduction {
     // Rows that stay cost as much CPU time as before, so only a network repays the probes.
     boolean pays =
         (hasRemoteWorkers || !keepsRows)
-            // Exception rows are those with a match already, which the estimator does not know.
+            // Active rows are those with a match already, which the estimator does not know.
             && Plans.listAllNodes(List.of(target)).stream()
-                .noneMatch(LogicalNode.Exceptions.class::isInstance)
+                .noneMatch(LogicalNode.ActiveRows.class::isInstance)
             && input.rowCount() >= SemiJoinReduction.MIN_TARGET_ROW_COUNT
             && (input.rowCount() - matches.rowCount()) * input.getRowWidth(removable)
                 > (input.rowCount() + keys.rowCount()) * SemiJoinReduction.BLOOM_COST_PER_ROW;

@@ -86,7 +86,7 @@ final class SharedKeys {
       case Window window ->
           collectKeys(window.input(), new Request(window.partitionKeys()), context);
       case TopN top -> collectKeys(top.input(), new Request(top.partitionKeys()), context);
-      case LogicalNode.Exceptions node -> {
+      case LogicalNode.ActiveRows node -> {
         for (int i = 0; i < node.others().size(); i++) {
           collectKeys(
               node.others().get(i),

@@ -10,7 +10,7 @@ import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.LogicalNode.Exceptions;
+import io.lineal.planner.logical.LogicalNode.ActiveRows;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.RowLookup;
@@ -28,14 +28,14 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Plans the operators that read one {@link RowSource}: reads, exceptions and lookups. */
+/** Plans the operators that read one {@link RowSource}: reads, active rows and lookups. */
 final class SourcePlanner {
   private final StageContext context;
   private final RowSource source;
   private final SourceUsage usage;
   private final SourceReader reader;
   private final ColumnReference rowId;
-  private @Nullable ExceptionIds exceptions;
+  private @Nullable ActiveRowIds activeRows;
   private boolean isChecked;
 
   SourcePlanner(
@@ -84,10 +84,10 @@ final class SourcePlanner {
   }
 
   /**
-   * Ends the stage that finds the exceptions, and adds the default rows. The exceptions return to
+   * Ends the stage that finds the active rows, and adds the default rows. The active rows return to
    * the tasks of their scan, unless another shuffle follows: then they stay in their own tasks.
    */
-  Fragment planExceptions(Exceptions node) {
+  Fragment planActiveRows(ActiveRows node) {
     SourceSelection selection = findSharedDistinct();
     DistinctPlanner distinct =
         selection == null
@@ -102,21 +102,21 @@ final class SourcePlanner {
     Fragment keys =
         distinct == null ? planRead(node.input()) : distinct.readKeys(choosePurpose(node.input()));
     ColumnReference duplicateId = context.registry().createAlias(rowId);
-    ExceptionPlanner planner = new ExceptionPlanner(context, node, reader, distinct);
+    ActiveRowPlanner planner = new ActiveRowPlanner(context, node, reader, distinct);
     Fragment found =
-        planner.findExceptions(
+        planner.findActiveRows(
             context.raiseWorstCase(keys, context.estimateMaxSize(node.input()).getByteCount()),
             duplicateId);
     Estimate size = context.estimateSize(node);
-    boolean isAligned = usage.reshufflesExceptions() && planner.getKeyStageId() != 0;
+    boolean isAligned = usage.reshufflesActiveRows() && planner.getKeyStageId() != 0;
     Fragment stored =
         isAligned
             ? context
                 .graph()
                 .shuffleRows(found, Partitioning.ByTask::new, found.taskCount(), size, "")
             : context.graph().shuffleByRowId(found, rowId, reader.getTaskCount(), size);
-    exceptions =
-        new ExceptionIds(
+    activeRows =
+        new ActiveRowIds(
             stored.selectColumns(List.of(rowId, duplicateId)),
             isAligned ? size : null,
             planner.getKeyStageId(),
@@ -136,7 +136,7 @@ final class SourcePlanner {
   }
 
   /**
-   * Returns the DISTINCT at the top of the source, if the shuffle that finds the exceptions can
+   * Returns the DISTINCT at the top of the source, if the shuffle that finds the active rows can
    * find its duplicates too. Another read would have to wait for that shuffle, which may depend on
    * it.
    */
@@ -178,7 +178,7 @@ final class SourcePlanner {
     if (choosePurpose(lookup.read()) == Purpose.ROWS) {
       return reader.lookUpRows(input, lookup.rowId(), source.getPlan(), columns, false);
     }
-    ExceptionIds ids = exceptions;
+    ActiveRowIds ids = activeRows;
     if (ids != null && ids.isSpeculative() && ids.alignedSize() != null) {
       ids =
           ids.withReturnedIds(
@@ -192,14 +192,14 @@ final class SourcePlanner {
   }
 
   private Fragment restoreRows(RowLookup lookup, Fragment narrow, Estimate size) {
-    ExceptionIds ids = Objects.requireNonNull(exceptions);
-    if (keepsAllExceptions(lookup.input())) {
+    ActiveRowIds ids = Objects.requireNonNull(activeRows);
+    if (keepsAllActiveRows(lookup.input())) {
       ids = ids.omitKeptIds();
     }
     Fragment input;
     if (ids.alignedSize() != null) {
-      ExceptionReturn.Reads reads =
-          new ExceptionReturn(context, reader.getTaskCount(), lookup.rowId())
+      ActiveRowReturn.Reads reads =
+          new ActiveRowReturn(context, reader.getTaskCount(), lookup.rowId())
               .returnRows(narrow, size, ids.ids(), ids.alignedSize());
       input = reads.values();
       ids = ids.withReturnedIds(reads.ids());
@@ -215,7 +215,7 @@ final class SourcePlanner {
     context.graph().addSortCost(input, size);
     Fragment rows = readRows(lookup.read(), ids.listOverrides());
     int idIndex = Fragment.getIndex(lookup.rowId(), input.columns());
-    PlanNode exceptionIds = ids.readExceptionIds();
+    PlanNode listedIds = ids.readListedIds();
     int firstScanStageId = ids.firstScanStageId();
     return reader.appendRows(
         input,
@@ -223,18 +223,18 @@ final class SourcePlanner {
         listAssignments(lookup.read()),
         types ->
             new PlanNode.ExceptionMerge(
-                input.root(), idIndex, exceptionIds, rows.root(), firstScanStageId, types));
+                input.root(), idIndex, listedIds, rows.root(), firstScanStageId, types));
   }
 
-  /** Returns whether {@code plan} has at least one row for each surviving exception. */
-  private boolean keepsAllExceptions(LogicalNode plan) {
+  /** Returns whether {@code plan} has at least one row for each surviving active row. */
+  private boolean keepsAllActiveRows(LogicalNode plan) {
     return switch (plan) {
-      case Exceptions node -> node.input().source().equals(source);
-      case Project project -> keepsAllExceptions(project.input());
-      case SharedRead read -> keepsAllExceptions(read.source().getPlan());
+      case ActiveRows node -> node.input().source().equals(source);
+      case Project project -> keepsAllActiveRows(project.input());
+      case SharedRead read -> keepsAllActiveRows(read.source().getPlan());
       case Join join ->
           (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.MARK)
-              && keepsAllExceptions(join.left());
+              && keepsAllActiveRows(join.left());
       default -> false;
     };
   }

@@ -156,7 +156,7 @@ public final class StagePlanner {
       case Scan scan -> scans.planScan(context, scan, List.of());
       case SourceRead read -> getSource(read).planRead(read);
       case LogicalNode.RowLookup lookup -> getSource(lookup.read()).planLookup(lookup);
-      case LogicalNode.Exceptions node -> getSource(node.input()).planExceptions(node);
+      case LogicalNode.ActiveRows node -> getSource(node.input()).planActiveRows(node);
       case Values values -> planValues(values);
       case Range range -> planRange(range);
       case SharedRead read -> planSharedRead(read);

@@ -189,7 +189,7 @@ public final class Estimator {
               .projectColumns(project.getColumns(), project.getExpressions());
       case Join join -> withOutputs(estimateJoin(join), join);
       case LogicalNode.RowLookup lookup -> estimateLookup(lookup);
-      case LogicalNode.Exceptions exceptions -> estimateExceptions(exceptions);
+      case LogicalNode.ActiveRows activeRows -> estimateActiveRows(activeRows);
       case Union union -> estimateUnion(union);
       case Expand expand -> estimateExpand(expand);
       case Aggregate node -> estimateAggregate(node);
@@ -308,15 +308,15 @@ public final class Estimator {
         lookup.restoresRows()
             ? Plans.listAllNodes(List.of(lookup.input()))
             : List.<LogicalNode>of()) {
-      if (node instanceof LogicalNode.Exceptions exceptions
-          && exceptions.input().source().equals(lookup.read().source())) {
-        rowCount += source.rowCount() * (1 - exceptions.criteria().estimatedShare());
+      if (node instanceof LogicalNode.ActiveRows activeRows
+          && activeRows.input().source().equals(lookup.read().source())) {
+        rowCount += source.rowCount() * (1 - activeRows.criteria().estimatedShare());
       }
     }
     return withOutputs(new Estimate(rowCount, columns), lookup);
   }
 
-  private Estimate estimateExceptions(LogicalNode.Exceptions node) {
+  private Estimate estimateActiveRows(LogicalNode.ActiveRows node) {
     Estimate input = estimateSize(node.input());
     double rowCount = input.rowCount() * node.criteria().estimatedShare();
     return withOutputs(input.withRowCount(rowCount), node);

@@ -7,8 +7,8 @@ import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.EquiCondition;
-import io.lineal.planner.logical.ExceptionCriteria;
-import io.lineal.planner.logical.ExceptionCriteria.Match;
+import io.lineal.planner.logical.ActiveRowCriteria;
+import io.lineal.planner.logical.ActiveRowCriteria.Match;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;
@@ -24,19 +24,19 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Plans the one shuffle of a table's keys, and the stage that finds the exceptions among them. */
-final class ExceptionPlanner {
+/** Plans the one shuffle of a table's keys, and the stage that finds the active rows among them. */
+final class ActiveRowPlanner {
   /** One task merges the listed keys with the frequent ones, and the scan waits for it. */
   private static final long MAX_LISTED_KEY_BYTES = 1 << 20;
 
   private final StageContext context;
-  private final LogicalNode.Exceptions node;
-  private final ExceptionCriteria criteria;
+  private final LogicalNode.ActiveRows node;
+  private final ActiveRowCriteria criteria;
   private final SourceReader reader;
   private final @Nullable DistinctPlanner distinct;
   private final ColumnReference rowId;
 
-  /** Predicates that are never NULL. A row is an exception if one of them is true. */
+  /** Predicates that are never NULL. A row is active if one of them is true. */
   private final List<Expression> marks = new ArrayList<>();
 
   /** The marks that can differ between rows with equal closure keys. */
@@ -45,9 +45,9 @@ final class ExceptionPlanner {
   private int keyStageId;
 
   /** With {@code distinct}, the same shuffle finds the duplicates. */
-  ExceptionPlanner(
+  ActiveRowPlanner(
       StageContext context,
-      LogicalNode.Exceptions node,
+      LogicalNode.ActiveRows node,
       SourceReader reader,
       @Nullable DistinctPlanner distinct) {
     this.context = context;
@@ -59,10 +59,10 @@ final class ExceptionPlanner {
   }
 
   /**
-   * Returns the exceptions, in which {@code duplicateId} is NULL, and the dropped duplicates, in
+   * Returns the active rows, in which {@code duplicateId} is NULL, and the dropped duplicates, in
    * which it is their row id.
    */
-  Fragment findExceptions(Fragment keys, ColumnReference duplicateId) {
+  Fragment findActiveRows(Fragment keys, ColumnReference duplicateId) {
     Fragment rows = shuffleKeys(keys);
     ColumnReference isKept = createMark();
     if (distinct != null) {
@@ -92,7 +92,7 @@ final class ExceptionPlanner {
                 new Assignment(duplicateId, Expressions.createNull(rowId.type()))));
   }
 
-  /** Returns the stage that {@link #findExceptions} has planned to shuffle the keys, or 0. */
+  /** Returns the stage that {@link #findActiveRows} has planned to shuffle the keys, or 0. */
   int getKeyStageId() {
     return keyStageId;
   }
@@ -115,7 +115,7 @@ final class ExceptionPlanner {
     return shuffled;
   }
 
-  /** Spread rows cannot meet their matches, so they are exceptions unless a key is NULL. */
+  /** Spread rows cannot meet their matches, so they are active unless a key is NULL. */
   private Fragment shuffleByPartitionKeys(Fragment input, Estimate size) {
     List<ColumnReference> columns = getPartitionColumns();
     ColumnReference isSpread = createMark();
@@ -163,8 +163,8 @@ final class ExceptionPlanner {
 
   /**
    * Returns whether the partition keys alone decide a match with a small input, such as a table of
-   * hot visitors. All rows with such a key are exceptions, so they are spread like those of a
-   * frequent key. That evens out the exceptions per partition, and saves the join.
+   * hot visitors. All rows with such a key are active, so they are spread like those of a
+   * frequent key. That evens out the active rows per partition, and saves the join.
    */
   private boolean listsPartitionKeys(int matchIndex) {
     Match match = criteria.matches().get(matchIndex);
@@ -218,7 +218,7 @@ final class ExceptionPlanner {
                         key.right(),
                         key.nullSafe())
                     .toExpression());
-    // An exception has other values in the real join, so here it must neither fail nor win.
+    // An active row has other values in the real join, so here it must neither fail nor win.
     if (mark == null || match.residual().stream().anyMatch(Fallibility::canFail)) {
       conditions.add(Expressions.createPredicate("not", Expressions.combineDisjuncts(marks)));
     }

@@ -11,15 +11,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a lookup needs to skip the exceptions of its source.
+ * What a lookup needs to skip the active rows of its source.
  *
- * @param ids reads the row id and the duplicate id of what {@link ExceptionPlanner} emits
+ * @param ids reads the row id and the duplicate id of what {@link ActiveRowPlanner} emits
  * @param alignedSize of {@code ids}, if they are still in the tasks that found them; null once they
  *     are in the tasks of their scan
  * @param firstScanStageId the stage that shuffles the keys of all rows, or 0 if none does
- * @param distinct the selection whose duplicates are among the exceptions
+ * @param distinct the selection whose duplicates are among the active rows
  */
-record ExceptionIds(
+record ActiveRowIds(
     Fragment ids,
     @Nullable Estimate alignedSize,
     int firstScanStageId,
@@ -28,13 +28,13 @@ record ExceptionIds(
     return distinct != null && distinct.isSpeculative();
   }
 
-  ExceptionIds withReturnedIds(Fragment returnedIds) {
-    return new ExceptionIds(returnedIds, null, firstScanStageId, distinct);
+  ActiveRowIds withReturnedIds(Fragment returnedIds) {
+    return new ActiveRowIds(returnedIds, null, firstScanStageId, distinct);
   }
 
-  /** Keeps only the duplicates and their survivors, if each other exception has its values. */
-  ExceptionIds omitKeptIds() {
-    return new ExceptionIds(readPairs(), alignedSize, firstScanStageId, distinct);
+  /** Keeps only the duplicates and their survivors, if each other active row has its values. */
+  ActiveRowIds omitKeptIds() {
+    return new ActiveRowIds(readPairs(), alignedSize, firstScanStageId, distinct);
   }
 
   private Fragment readPairs() {
@@ -42,15 +42,15 @@ record ExceptionIds(
   }
 
   /** Returns the ids that no default row stands for. A survivor that is only listed has none. */
-  PlanNode readExceptionIds() {
+  PlanNode readListedIds() {
     ColumnReference rowId = ids.columns().getFirst();
     ColumnReference duplicateId = ids.columns().getLast();
-    Expression isException =
+    Expression isActive =
         Expressions.combineDisjuncts(
             List.of(
                 Expressions.createPredicate("is_null", duplicateId),
                 Expressions.createPredicate("=", rowId, duplicateId)));
-    return (isSpeculative() ? ids.addFilter(isException) : ids)
+    return (isSpeculative() ? ids.addFilter(isActive) : ids)
         .selectColumns(List.of(rowId))
         .root();
   }

@@ -4,13 +4,13 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.deferral.FlowAnalysis.JoinedInput;
 import io.lineal.planner.logical.EquiCondition;
-import io.lineal.planner.logical.ExceptionCriteria;
-import io.lineal.planner.logical.ExceptionCriteria.Match;
+import io.lineal.planner.logical.ActiveRowCriteria;
+import io.lineal.planner.logical.ActiveRowCriteria.Match;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
-import io.lineal.planner.logical.LogicalNode.Exceptions;
+import io.lineal.planner.logical.LogicalNode.ActiveRows;
 import io.lineal.planner.logical.LogicalNode.Join;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.PlanCopy;
@@ -25,7 +25,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the operator that selects the active rows of a sparse source. */
-final class ActiveRows {
+final class ActiveRowSelection {
   /** Allows for the frequent and the listed keys, whose rows no statistics count. */
   private static final double MIN_ACTIVE_SHARE = 0.1;
 
@@ -35,7 +35,7 @@ final class ActiveRows {
   private final MatchPartitioning partitioning;
   private final List<Expression> partitionKeys;
 
-  ActiveRows(Propagation propagation) {
+  ActiveRowSelection(Propagation propagation) {
     this.propagation = propagation;
     context = propagation.getContext();
     flows = propagation.getFlows();
@@ -116,10 +116,10 @@ final class ActiveRows {
     }
     RowSource source = context.source();
     List<ColumnReference> columns = Lists.append(source.getColumns(), source.getRowId());
-    return new Exceptions(
+    return new ActiveRows(
         source.createRead(columns),
         others,
-        new ExceptionCriteria(
+        new ActiveRowCriteria(
             source.getRowId(),
             flows.getConditions(),
             matches,

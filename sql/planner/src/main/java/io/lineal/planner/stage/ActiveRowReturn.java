@@ -12,13 +12,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Plans the last shuffle before a lookup, which sends the exceptions' values to the tasks of their
- * scan. It also carries the ids of {@link ExceptionIds}, which so need no shuffle of their own. See
+ * Plans the last shuffle before a lookup, which sends the active rows' values to the tasks of their
+ * scan. It also carries the ids of {@link ActiveRowIds}, which so need no shuffle of their own. See
  * journal/aligned-exceptions.md.
  *
  * @param rowId a column of the values
  */
-record ExceptionReturn(StageContext context, TaskCount scanTaskCount, ColumnReference rowId) {
+record ActiveRowReturn(StageContext context, TaskCount scanTaskCount, ColumnReference rowId) {
   /** What the lookup reads, with the columns that each had before. */
   record Reads(Fragment values, Fragment ids) {}
 

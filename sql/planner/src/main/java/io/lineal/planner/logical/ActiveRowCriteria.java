@@ -9,16 +9,16 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which rows of a source are exceptions. Selecting further rows changes no result, so a row
+ * Says which rows of a source are active. Selecting further rows changes no result, so a row
  * with a frequent partition key is one without being compared. See journal/exception-rows.md.
  *
  * @param rowId of the source, over whose columns all other expressions are
- * @param conditions a row for which one of them is true is an exception
- * @param closureKeys a row that equals an exception in these columns is an exception too
+ * @param conditions a row for which one of them is true is active
+ * @param closureKeys a row that equals an active row in these columns is active too
  * @param partitionKeys the columns and literals by which the rows meet the inputs of the matches
- * @param estimatedShare of the rows that are exceptions, from 0 to 1
+ * @param estimatedShare of the rows that are active, from 0 to 1
  */
-public record ExceptionCriteria(
+public record ActiveRowCriteria(
     ColumnReference rowId,
     List<Expression> conditions,
     List<Match> matches,
@@ -26,7 +26,7 @@ public record ExceptionCriteria(
     List<Expression> partitionKeys,
     double estimatedShare) {
   /**
-   * Makes each row an exception that has a match in another input. The expressions are valid only
+   * Makes each row active that has a match in another input. The expressions are valid only
    * for rows that no condition and no earlier match has selected.
    *
    * @param keys have the table's value, which may be a literal, on the left
