@@ -194,7 +194,8 @@ final class DeferredPlanBuilder {
     }
     if (context.isSource(node)) {
       return new IdentifiedPlan(
-          new ActiveRowSelection(propagation).createOperator(input -> getRepeatableInput(input.join())),
+          new ActiveRowSelection(propagation)
+              .createOperator(input -> getRepeatableInput(input.join())),
           source.getRowId());
     }
     if (node instanceof SharedRead read) {

@@ -18,6 +18,7 @@ import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.logical.SourceSelection;
 import io.lineal.planner.optimizer.ColumnPruner;
+import io.lineal.planner.statistics.ColumnEstimate;
 import io.lineal.planner.statistics.Estimate;
 import io.lineal.planner.statistics.Estimator;
 import java.lang.System.Logger.Level;
@@ -137,7 +138,8 @@ public final class PlacementSearch {
     for (RowSource source : sources) {
       double minSaving =
           stageCost + (Double.isNaN(best.cost()) ? 0 : best.cost() * MIN_SAVED_SHARE);
-      if (!hasBudget() || (!isForced() && byteCount.applyAsDouble(source) * MAX_SAVING_PER_BYTE < minSaving)) {
+      if (!hasBudget()
+          || (!isForced() && byteCount.applyAsDouble(source) * MAX_SAVING_PER_BYTE < minSaving)) {
         break;
       }
       try {
@@ -290,12 +292,24 @@ public final class PlacementSearch {
     return cheapest.cost() * computeMargin(context) < early.cost() ? cheapest : early;
   }
 
+  /** A selection shuffles columns that the source need not emit, such as all keys of a DISTINCT. */
   private static double computeMargin(DeferralContext context) {
-    double rowWidth = context.estimateWidth(context.source().getColumns());
+    RowSource source = context.source();
+    double rowWidth = 0;
+    for (LogicalNode node : RowSource.listOperators(source.getPlan())) {
+      if (context.isSource(node) || source.findSelection(node) != null) {
+        Estimate size = context.estimateSize(node);
+        if (size.columns().values().stream()
+            .anyMatch(column -> column.byteWidth() >= ColumnEstimate.WIDE_BYTE_COUNT)) {
+          return 1;
+        }
+        rowWidth = Math.max(rowWidth, size.getRowWidth(node.getColumns()));
+      }
+    }
     double narrowness =
         Math.clamp(
             (WIDE_ROW_BYTE_COUNT - rowWidth) / (WIDE_ROW_BYTE_COUNT - NARROW_ROW_BYTE_COUNT), 0, 1);
-    return context.hasWideColumn() ? 1 : 1 + (NARROW_ROW_MARGIN - 1) * narrowness;
+    return 1 + (NARROW_ROW_MARGIN - 1) * narrowness;
   }
 
   /** Returns the cheapest candidate near {@code start}. Its cost is infinite if none exists. */

@@ -9,8 +9,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which rows of a source are active. Selecting further rows changes no result, so a row
- * with a frequent partition key is one without being compared. See journal/exception-rows.md.
+ * Says which rows of a source are active. Selecting further rows changes no result, so a row with a
+ * frequent partition key is one without being compared. See journal/exception-rows.md.
  *
  * @param rowId of the source, over whose columns all other expressions are
  * @param conditions a row for which one of them is true is active
@@ -26,8 +26,8 @@ public record ActiveRowCriteria(
     List<Expression> partitionKeys,
     double estimatedShare) {
   /**
-   * Makes each row active that has a match in another input. The expressions are valid only
-   * for rows that no condition and no earlier match has selected.
+   * Makes each row active that has a match in another input. The expressions are valid only for
+   * rows that no condition and no earlier match has selected.
    *
    * @param keys have the table's value, which may be a literal, on the left
    * @param nearest if not null, only the best rows for each row of the other input are matches

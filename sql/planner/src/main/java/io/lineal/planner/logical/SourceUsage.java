@@ -1,7 +1,7 @@
 package io.lineal.planner.logical;
 
-import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.ActiveRows;
+import io.lineal.planner.logical.LogicalNode.BroadcastHint;
 import io.lineal.planner.logical.LogicalNode.Explode;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;

@@ -50,9 +50,7 @@ record ActiveRowIds(
             List.of(
                 Expressions.createPredicate("is_null", duplicateId),
                 Expressions.createPredicate("=", rowId, duplicateId)));
-    return (isSpeculative() ? ids.addFilter(isActive) : ids)
-        .selectColumns(List.of(rowId))
-        .root();
+    return (isSpeculative() ? ids.addFilter(isActive) : ids).selectColumns(List.of(rowId)).root();
   }
 
   /**

@@ -5,10 +5,10 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
-import io.lineal.planner.logical.Assignment;
-import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.ActiveRowCriteria;
 import io.lineal.planner.logical.ActiveRowCriteria.Match;
+import io.lineal.planner.logical.Assignment;
+import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;
 import io.lineal.planner.logical.JoinKind;
@@ -163,8 +163,8 @@ final class ActiveRowPlanner {
 
   /**
    * Returns whether the partition keys alone decide a match with a small input, such as a table of
-   * hot visitors. All rows with such a key are active, so they are spread like those of a
-   * frequent key. That evens out the active rows per partition, and saves the join.
+   * hot visitors. All rows with such a key are active, so they are spread like those of a frequent
+   * key. That evens out the active rows per partition, and saves the join.
    */
   private boolean listsPartitionKeys(int matchIndex) {
     Match match = criteria.matches().get(matchIndex);
