@@ -90,6 +90,10 @@ public sealed interface WorkerMessage {
       ErrorSite site,
       long diskBytes)
       implements WorkerMessage {
+    public BatchFailed withMessage(String newMessage) {
+      return new BatchFailed(batch, code, newMessage, metrics, site, diskBytes);
+    }
+
     public BatchFailed(BatchId batch, ErrorCode code, String message, BatchMetrics metrics) {
       this(batch, code, message, metrics, ErrorSite.NONE, 0);
     }

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checkpoints are deleted once nothing can need them, and give way on a full store. */
@@ -249,22 +250,59 @@ class BoundedStoreTest {
     assertThat(cluster.getStatus().timeline()).anyMatch(event -> event.kind().equals("STORE_FULL"));
   }
 
+  /** Fails the writes of worker 1, and lets the other workers complete them. */
+  private boolean isExcludedAfterFailure(String message) {
+    runUntilStage(4);
+    for (Assignment write : List.copyOf(cluster.assignments)) {
+      if (write.workerId() == 1) {
+        cluster.assignments.remove(write);
+        cluster.sendMessage(
+            1,
+            new WorkerMessage.BatchFailed(
+                write.getBatch(), ErrorCode.STORE_UNAVAILABLE, message, BatchMetrics.ZERO));
+      }
+    }
+    for (int step = 0; step < 40; step++) {
+      cluster.completeBatches(next -> next.workerId() != 1);
+      cluster.advanceTime(250);
+    }
+    cluster.completeBatches(_ -> true);
+    assertThat(cluster.getCommands(Command.RunTransaction.class)).isNotEmpty();
+    return cluster.getStatus().timeline().stream()
+        .anyMatch(event -> event.kind().equals("WORKER_EXCLUDED"));
+  }
+
   @Test
   void aFullStoreExcludesNoWorker() {
     cluster.submitJob(createChain("always"));
-    runUntilStage(4);
-    Assignment write = cluster.getAssignmentOn(1);
-    cluster.assignments.remove(write);
-    cluster.sendMessage(
-        1,
-        new WorkerMessage.BatchFailed(
-            write.getBatch(), ErrorCode.STORE_UNAVAILABLE, FULL, BatchMetrics.ZERO));
 
-    cluster.completeBatches(_ -> true);
+    assertThat(isExcludedAfterFailure(FULL)).isFalse();
+  }
 
-    assertThat(cluster.getCommands(Command.RunTransaction.class)).isNotEmpty();
-    assertThat(cluster.getStatus().timeline())
-        .noneMatch(event -> event.kind().equals("WORKER_EXCLUDED"));
+  @ParameterizedTest
+  @CsvSource({"10000, false", "60000, true"})
+  void aResetExcludesItsWorkerOnlyLongAfterAFullStore(long delayMillis, boolean isExcluded) {
+    cluster.submitJob(createChain("always"));
+    cluster.handleEvent(new Event.LogRefused(FULL));
+    cluster.advanceTime(delayMillis);
+
+    assertThat(isExcludedAfterFailure("Connection reset")).isEqualTo(isExcluded);
+  }
+
+  /** Such a deletion could overtake the upload of a copy that starts later. */
+  @Test
+  void aFullStoreDeletesNothingOfAStageThatIsNotCopied() {
+    StageGraphBuilder plan = new StageGraphBuilder(16).setSetting("checkpoint", "auto");
+    plan.addStage(DETERMINISTIC);
+    plan.addStage(DETERMINISTIC, 1).writeTable("output", 0);
+    cluster.submitJob(plan);
+    runUntilStage(2);
+
+    refuseLogEntries(1);
+
+    assertThat(cluster.getMessages(CoordinatorMessage.CheckpointSegments.class)).isEmpty();
+    assertThat(listSegments(1)).isNotEmpty();
+    assertThat(listDeletedCheckpoints(1)).isEmpty();
   }
 
   /** The random stage alone fills the store, which never grows. */

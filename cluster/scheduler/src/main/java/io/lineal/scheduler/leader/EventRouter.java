@@ -344,7 +344,9 @@ public final class EventRouter {
           if (run != null && !execution.isCancelled()) {
             run.job.failureSites.recordFailure(failure.code(), run.stage.getId(), failure.site());
           }
-          failures.handleFailure(execution, failure);
+          failures.handleFailure(
+              execution,
+              failure.withMessage(deletions.explainFailure(failure.code(), failure.message())));
         }
       }
       case WorkerMessage.FetchFailed failure -> failures.handleFetchFailure(worker, failure);
@@ -407,7 +409,12 @@ public final class EventRouter {
   }
 
   private void handleCheckpointFailure(
-      RegisteredWorker worker, WorkerMessage.CheckpointFailed failure) {
+      RegisteredWorker worker, WorkerMessage.CheckpointFailed reported) {
+    WorkerMessage.CheckpointFailed failure =
+        new WorkerMessage.CheckpointFailed(
+            reported.segment(),
+            reported.code(),
+            deletions.explainFailure(reported.code(), reported.message()));
     Execution execution = worker.getExecutions().get(failure.segment().executionId());
     WorkerMessage.BatchSucceeded report = execution == null ? null : execution.findReport();
     if (execution == null || report == null) {
@@ -417,7 +424,7 @@ public final class EventRouter {
     } else {
       failures.handleCheckpointFailure(execution, report.metrics(), failure);
     }
-    checkForFullStore(failure.message());
+    checkForFullStore(reported.message());
   }
 
   private void checkForFullStore(String errorMessage) {

@@ -1,5 +1,7 @@
 package io.lineal.scheduler.replicas;
 
+import io.lineal.core.error.ErrorCode;
+import io.lineal.core.error.FullStoreErrors;
 import io.lineal.core.message.BatchId;
 import io.lineal.core.message.CoordinatorMessage;
 import io.lineal.core.settings.RecoverySettings;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointDeletions {
   /** A store that refuses writes for this many leases loses the nondeterministic copies too. */
   private static final int FULL_STORE_LEASE_COUNT = 3;
+
+  /** Exceeds the time for which a store retries a request that began while it was full. */
+  private static final int LATE_FAILURE_LEASE_COUNT = 5;
 
   /** A period in which the store has refused writes without a pause of several leases. */
   private record FullPeriod(
@@ -90,6 +95,20 @@ public final class CheckpointDeletions {
   /** While some writes succeed, the refusals of others justify no risk of a rollback. */
   public void recordSuccessfulWrite() {
     lastWriteMillis = timers.getNowMillis();
+  }
+
+  /**
+   * Returns a worker's error message, marked if the store was full so recently that this is the
+   * likely cause. A disk that fills during an upload can reset its connection without a reply.
+   */
+  public String explainFailure(ErrorCode code, String message) {
+    return code == ErrorCode.STORE_UNAVAILABLE
+            && !FullStoreErrors.isFullStore(message)
+            && fullPeriod != null
+            && timers.getNowMillis() - fullPeriod.lastReviewMillis()
+                < LATE_FAILURE_LEASE_COUNT * config.lossTimeoutMillis()
+        ? FullStoreErrors.formatMessage(message)
+        : message;
   }
 
   /** Handles a write of any job, or of the log, that the store has refused for lack of space. */
@@ -232,12 +251,15 @@ public final class CheckpointDeletions {
 
   /**
    * Returns the segments whose objects are to be deleted. Where no rollback can follow, that
-   * includes the parts of failed uploads, and repeats failed deletions.
+   * includes the parts of failed uploads, and repeats failed deletions. A stage that may still be
+   * copied is excepted, because the deletion could overtake its upload.
    */
   private List<Segment> dropCheckpoints(StageRuntime run, List<Segment> segments) {
     List<Segment> dropped = segments.stream().filter(Segment::checkpointed).toList();
     List<Segment> deleted =
-        run.stage.isDeterministic() || run.replication.isObsolete() ? segments : dropped;
+        (run.stage.isDeterministic() && run.replication.abandoned) || run.replication.isObsolete()
+            ? segments
+            : dropped;
     deleted.forEach(segment -> run.replication.deletedCheckpoints.add(segment.id()));
     dropped.forEach(segment -> reports.dropCheckpoint(run, segment));
     return deleted;
