@@ -76,6 +76,19 @@ class AttributionPlanTest {
     assertThat(planAttribution(clickCount).sizeChecks()).isEmpty();
   }
 
+  /** A sample would delay the job, and could not improve its plan. */
+  @Test
+  void samplesTheClicksOnlyForAFurtherFilter() throws IOException {
+    String sql =
+        Files.readString(Path.of(System.getProperty("lineal.home"), "examples", "attribution.sql"));
+    TestCatalog catalog = TestCatalog.create(1_500_000_000);
+
+    catalog.planJob(sql);
+    assertThat(catalog.sampledTableNames).doesNotContain("clicks");
+    catalog.planJob(sql.replace("WHERE is_valid", "WHERE is_valid AND landing_url LIKE '%utm%'"));
+    assertThat(catalog.sampledTableNames).contains("clicks");
+  }
+
   @Test
   void tracesTheSaltToItsRandomCall() throws IOException {
     JobPlan plan = planAttribution(100_000_000, "scan.late_materialization=never");

@@ -75,4 +75,16 @@ class EstimateTest {
 
     assertThat(Explainer.formatStage(plan.stages().getLast())).contains("BroadcastRead");
   }
+
+  @Test
+  void explainsWhichSizesCanReviseThePlan() {
+    String sql = "SELECT b, f FROM t LEFT JOIN (SELECT * FROM u WHERE %s) x USING (a)";
+
+    assertThat(Explainer.formatText(catalog.planJob(sql.formatted("f LIKE '%x%'"))))
+        .contains("The plan is revised if stage 2 has far fewer than the estimated 5000000 rows");
+    assertThat(
+            Explainer.formatText(catalog.planJob(sql.formatted("f LIKE '%x%' AND f LIKE '%y%'"))))
+        .contains("The plan is revised if stage 1 has far more than the estimated 500000 rows");
+    assertThat(catalog.planJob(sql.formatted("true")).sizeChecks()).isEmpty();
+  }
 }

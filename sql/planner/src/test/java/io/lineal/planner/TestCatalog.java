@@ -1,6 +1,7 @@
 package io.lineal.planner;
 
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.column.Page;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.file.InputFile;
 import io.lineal.core.plan.Expression;
@@ -17,10 +18,12 @@ import io.lineal.core.type.Field;
 import io.lineal.functions.FunctionRegistry;
 import java.time.LocalDateTime;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +94,7 @@ final class TestCatalog implements Catalog {
           "array",
           DataType.createArray(DataType.INT));
 
+  final Set<String> sampledTableNames = new HashSet<>();
   private final Map<String, Table> tables = new HashMap<>();
 
   /** Returns the tables of the attribution job, and the general tables {@code t} and {@code u}. */
@@ -144,6 +148,12 @@ final class TestCatalog implements Catalog {
             Map.of("run_date", "2026-12-01", "count", "7", "text", "x' OR 'y"), 16, 0, List.of());
     return Planner.planJob(
         sql, this, FunctionRegistry.create(List.of()), Settings.parse(values), context);
+  }
+
+  @Override
+  public List<Page> sampleRanges(TableScan scan, int rangeCount, int maxRowCount) {
+    sampledTableNames.add(scan.tableName());
+    return List.of();
   }
 
   @Override

@@ -68,7 +68,6 @@ final class RevisionValidator {
         .filter(stage -> !(stage.output() instanceof StageOutput.Shuffle))
         .sorted(Comparator.comparingInt(StagePlan::commitGroup))
         .map(stage -> Map.entry(stage.commitGroup(), stage.output()))
-        .distinct()
         .toList();
   }
 }

@@ -61,9 +61,7 @@ final class JoinPlanner {
     List<Expression> keys =
         Lists.map(equalities, leftIsBuilt ? EquiCondition::right : EquiCondition::left);
     return !hasSmallBuild()
-        || (!hasTinyBuild()
-            && probe.rowCount() <= MAX_ROWS_PER_KEY * probe.countGroups(keys)
-            && !context.isSkewed(keys, probe));
+        || (!hasTinyBuild() && probe.rowCount() <= MAX_ROWS_PER_KEY * probe.countGroups(keys));
   }
 
   /** Returns whether the join needs no shuffle of its larger input. */

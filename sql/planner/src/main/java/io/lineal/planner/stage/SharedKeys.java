@@ -27,14 +27,17 @@ import java.util.Set;
  * it.
  */
 final class SharedKeys {
-  /** {@code priority} is lower for a join that can broadcast instead: the bytes of that input. */
-  private record Request(List<ColumnReference> keys, double priority) {
+  /**
+   * @param priority lower for a join that can broadcast instead: the bytes of that input
+   * @param isOptional whether the reader can avoid the shuffle of its rows by these keys
+   */
+  private record Request(List<ColumnReference> keys, double priority, boolean isOptional) {
     Request(List<ColumnReference> keys) {
-      this(keys, Double.MAX_VALUE);
+      this(keys, Double.MAX_VALUE, false);
     }
 
     Request withKeys(List<ColumnReference> newKeys) {
-      return new Request(newKeys, priority);
+      return new Request(newKeys, priority, isOptional);
     }
   }
 
@@ -81,7 +84,9 @@ final class SharedKeys {
           collectKeys(
               aggregate.input(),
               new Request(
-                  context.proposeKeys(aggregate.keys(), context.estimateSize(aggregate.input()))),
+                  context.proposeKeys(aggregate.keys(), context.estimateSize(aggregate.input())),
+                  Double.MAX_VALUE,
+                  true),
               context);
       case Window window ->
           collectKeys(window.input(), new Request(window.partitionKeys()), context);
@@ -106,19 +111,22 @@ final class SharedKeys {
       return;
     }
     List<EquiCondition> conditions = EquiCondition.findAll(join);
+    boolean isOptional = planner.hasSmallBuild();
     double priority =
-        planner.hasSmallBuild()
+        isOptional
             ? Math.min(
                 context.estimateSize(join.left()).getByteCount(),
                 context.estimateSize(join.right()).getByteCount())
             : Double.MAX_VALUE;
     collectKeys(
         join.left(),
-        new Request(selectColumns(Lists.map(conditions, EquiCondition::left)), priority),
+        new Request(
+            selectColumns(Lists.map(conditions, EquiCondition::left)), priority, isOptional),
         context);
     collectKeys(
         join.right(),
-        new Request(selectColumns(Lists.map(conditions, EquiCondition::right)), priority),
+        new Request(
+            selectColumns(Lists.map(conditions, EquiCondition::right)), priority, isOptional),
         context);
   }
 
@@ -135,14 +143,15 @@ final class SharedKeys {
     List<Request> requests = new ArrayList<>(requestsByPlan.getOrDefault(shared, List.of()));
     requests.sort(Comparator.comparingDouble(Request::priority).reversed());
     // A reader can shuffle its own columns by skewed keys, and a join can split that partition.
-    boolean hasOtherKeys =
-        requests.stream().map(request -> Set.copyOf(request.keys())).distinct().count() > 1;
+    boolean hasChoice =
+        requests.stream().allMatch(Request::isOptional)
+            || requests.stream().map(request -> Set.copyOf(request.keys())).distinct().count() > 1;
     for (List<ColumnReference> keys : Lists.map(requests, Request::keys)) {
       List<ColumnReference> narrowed =
           common.isEmpty() ? Lists.removeDuplicates(keys) : Lists.filter(common, keys::contains);
       if (!narrowed.isEmpty()
           && context.hasEnoughValues(narrowed, allColumns, size)
-          && !(hasOtherKeys && context.isSkewed(narrowed, size))) {
+          && !(hasChoice && context.isSkewed(narrowed, size))) {
         common = narrowed;
       }
     }

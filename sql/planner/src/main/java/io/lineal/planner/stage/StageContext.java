@@ -41,6 +41,9 @@ record StageContext(
 
   private static final double MAX_PARTITIONS_PER_KEY = 16;
 
+  /** More keys are rarely skewed, and each costs a sample of its column. */
+  private static final int MAX_SAMPLED_KEY_COUNT = 2;
+
   Fragment planInput(LogicalNode input, List<ColumnReference> preferredKeys) {
     return inputPlanner.apply(input, preferredKeys);
   }
@@ -81,7 +84,7 @@ record StageContext(
         Math.max(
             MIN_PARTS_PER_SLOT * sizing.slotCount(),
             graph.getConfiguredPartitionCount() / MAX_PARTITIONS_PER_KEY);
-    return size.measureMaxKeyShare(keys) * partCount > 1;
+    return keys.size() <= MAX_SAMPLED_KEY_COUNT && size.measureMaxKeyShare(keys) * partCount > 1;
   }
 
   /** Returns whether {@code keys} may have enough values to occupy all slots. */
@@ -95,7 +98,6 @@ record StageContext(
    */
   List<ColumnReference> proposeKeys(List<ColumnReference> keys, Estimate size) {
     return size.countMeasuredGroups(keys) >= 10.0 * sizing.slotCount() * MIN_KEYS_PER_SLOT
-            && !isSkewed(keys, size)
         ? keys
         : List.of();
   }

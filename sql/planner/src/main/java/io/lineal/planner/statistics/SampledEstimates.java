@@ -58,8 +58,9 @@ final class SampledEstimates {
             conditions.add(value.value());
           }
         });
+    // A flag is guessed to keep most rows, which is safe, so it alone is not worth a sample.
     double selectivity =
-        guessed.isEmpty()
+        guessed.stream().allMatch(ColumnReference.class::isInstance)
             ? Double.NaN
             : Measurements.getCurrent().getPilot().measureSelectivity(after, conditions);
     Estimate result = FilterEstimator.applyConjuncts(input, conjuncts);

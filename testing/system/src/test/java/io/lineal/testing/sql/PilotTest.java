@@ -45,7 +45,8 @@ class PilotTest {
       textBlock =
           """
           url LIKE '%kept%'                       | 0.9
-          is_rare                                 | 0.02
+          is_rare AND url LIKE '%x%'              | 0.02
+          NOT is_rare                             | 0.98
           visitor = 7                             | 0.2
           id < 100000 AND url LIKE '%gone%'       | 0.05
           visitor = 7 OR url LIKE '%gone%'        | 0.28

@@ -9,6 +9,7 @@ import io.lineal.testing.tables.LinealWarehouse;
 import io.lineal.testsupport.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -19,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A join input that is measured to be far larger than its estimate is shuffled after all. */
+/** A join input whose measured size is far from its estimate changes the rest of the plan. */
 class PlanRevisionTest {
   /** Keeps every row, and is estimated to keep a two-hundredth. */
   private static final String UNDERESTIMATED =
@@ -90,6 +91,61 @@ class PlanRevisionTest {
   }
 
   @Test
+  void keepsAFinishedStageThatTheNewPlanHasToo() {
+    JobStatus status =
+        runJob(
+            "CREATE TABLE t AS SELECT a.id, b.url FROM clicks a JOIN (SELECT id, max(url) AS url FROM %s GROUP BY id) b ON a.id = b.id + 1"
+                .formatted(UNDERESTIMATED));
+
+    assertThat(countRevisions(status)).isOne();
+    assertThat(status.stages().getFirst())
+        .returns(1, StageStatus::id)
+        .returns(1, StageStatus::attemptCount);
+    assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("99999");
+  }
+
+  /**
+   * The larger input is shuffled twice, so the join's shuffle starts after the smaller one has
+   * ended.
+   */
+  @Test
+  void broadcastsAShuffledInputThatIsSmall() {
+    String query =
+        """
+        SELECT count(*) a, count(b.url) b FROM (SELECT /*+ REPARTITION(id) */ id % 100000 AS key FROM range(12000000)) a
+        LEFT JOIN (SELECT * FROM clicks WHERE length(url) % 100 BETWEEN 4 AND 5) b ON a.key = b.id""";
+    JobStatus status = runJob("CREATE TABLE t AS " + query);
+
+    assertThat(countRevisions(status)).isOne();
+    assertThat(status.timeline())
+        .anyMatch(event -> event.message().startsWith("The output of stage"));
+    assertThat(warehouse.readRows("TABLE t")).containsExactly("12000000|12000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE INTO t USING (%s) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET url = s.url WHEN NOT MATCHED THEN INSERT *",
+        "DELETE FROM t WHERE id IN (SELECT id + 7 FROM (%s))",
+        "INSERT INTO t.branch_audit %s; COMMIT; INSERT INTO t TABLE t.branch_audit; INSERT OVERWRITE other %1$s",
+        "INSERT INTO t SELECT id, string(rand(7)) FROM (%s)",
+        "CREATE OR REPLACE TABLE t PARTITIONED BY (bucket(4, id)) AS %s"
+      })
+  void writesTheSameRowsAsWithoutRevisions(String statement) {
+    List<List<String>> results = new ArrayList<>();
+    for (String mode : List.of("never", "always")) {
+      warehouse.runJob("DROP TABLE IF EXISTS t");
+      warehouse.runJob("CREATE TABLE t AS SELECT 3 * id AS id, 'old' AS url FROM range(50000)");
+      warehouse.runJob("ALTER TABLE t CREATE BRANCH audit");
+      JobStatus status = runJob(statement.formatted(JOIN), mode);
+      assertThat(countRevisions(status) > 0).isEqualTo(mode.equals("always"));
+      results.add(warehouse.readRows("TABLE t"));
+    }
+
+    assertThat(results.getLast()).isNotEmpty().isEqualTo(results.getFirst());
+  }
+
+  @Test
   void keepsTheCommitsOfEarlierGroups() {
     JobStatus status =
         runJob("INSERT INTO earlier SELECT rand() AS draw; COMMIT; INSERT INTO t " + JOIN);
@@ -136,9 +192,15 @@ class PlanRevisionTest {
   }
 
   private JobStatus runJob(String sql) {
-    Map<String, String> settings = Map.of("join.broadcast_threshold", "32k", "scan.tasks", "4");
+    return runJob(sql, "auto");
+  }
+
+  private JobStatus runJob(String sql, String revisionMode) {
+    Map<String, String> settings =
+        Map.of(
+            "join.broadcast_threshold", "32k", "scan.tasks", "4", "plan.revisions", revisionMode);
     return warehouse.runJob(
-        new JobRequest(sql, Map.of(), warehouse.getUri(), settings, Map.of(), List.of(), null));
+        new JobRequest(sql, Map.of(), warehouse.getUri()).withSettings(settings));
   }
 
   private static long countRevisions(JobStatus status) {
