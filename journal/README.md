@@ -59,6 +59,8 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | --- | --- |
 | [planner-front-end](planner-front-end.md) | How much of Calcite to use |
 | [planner-rewrites](planner-rewrites.md) | Estimates, join order and stage boundaries |
+| [pilot](pilot.md) | Sampling large tables during planning, and keeping skewed keys out of shuffles |
+| [plan-revisions](plan-revisions.md) | Planning a running job again from measured sizes |
 | [expression-evaluation](expression-evaluation.md) | Spark's semantics at a few nanoseconds per row |
 | [hash-tables](hash-tables.md) | The tables behind joins, aggregation and `DISTINCT` |
 | [range-joins](range-joins.md) | Joins on inequalities, found by timing untuned queries |

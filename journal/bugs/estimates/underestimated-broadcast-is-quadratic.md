@@ -11,7 +11,7 @@ An `explode`, a many-to-many join, `NOT IN` and the key set of a semi-join reduc
 ## Fix
 
 A job whose broadcast has no bound near the threshold is planned twice. The leader measures the sealed broadcast, and one log record replaces the uncommitted stages by the
-[fallback](../../../docs/internals/architecture.md#fallback-plans). The fallback's stages have ids of their own, so a late report or segment of the first plan cannot be taken for one of theirs.
+fallback, which [plan revisions](../../plan-revisions.md) have since replaced. The fallback's stages have ids of their own, so a late report or segment of the first plan cannot be taken for one of theirs.
 
 | Option | Outcome |
 | --- | --- |
