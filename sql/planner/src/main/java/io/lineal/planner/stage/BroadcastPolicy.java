@@ -24,6 +24,9 @@ final class BroadcastPolicy {
   /** A slot shuffles this much in about the time that a revision takes. */
   private static final double MIN_SAVED_BYTES_PER_SLOT = 32 << 20;
 
+  /** Of the shuffle that it may save, what a further stage may write in order to be measured. */
+  private static final double MAX_STORED_SHARE = 0.25;
+
   private final long threshold;
   private final PlannerSettings.MeasurementMode revisionMode;
   private final int slotCount;
@@ -89,22 +92,41 @@ final class BroadcastPolicy {
                     && !hash.columns().isEmpty());
   }
 
-  /** Records that a join has shuffled {@code probe} only because {@code build} seems large. */
-  void checkShuffledBuild(
+  /**
+   * Records that a join has shuffled {@code probe} only because {@code build} seems large, and
+   * returns the build side. A filter in the join's own stage, as after {@code GROUP BY key}, gets a
+   * stage whose rows stay in their tasks, because only a stage can be measured.
+   */
+  Fragment checkShuffledBuild(
       Fragment build, LogicalNode buildPlan, Fragment probe, LogicalNode probePlan) {
     Estimate size = estimator.estimateSize(buildPlan);
-    boolean isGuessed = size.rowCount() < upperBounds.estimateSize(buildPlan).rowCount();
-    if (build.root() instanceof PlanNode.ShuffleRead buildRead
-        && probe.root() instanceof PlanNode.ShuffleRead probeRead
-        && threshold > 0
-        && isGuessed
-        && graph.getCommitGroup() < firstBoundedGroup
-        && estimator.estimateSize(probePlan).getByteCount()
-            >= MIN_SAVED_BYTES_PER_SLOT * slotCount) {
-      joinChecks.add(
-          createJoinCheck(
-              buildRead.stageId(), Role.SHUFFLED_BUILD, size, build, probeRead.stageId()));
+    double probeBytes = estimator.estimateSize(probePlan).getByteCount();
+    if (!(probe.root() instanceof PlanNode.ShuffleRead probeRead)
+        || threshold == 0
+        || revisionMode == PlannerSettings.MeasurementMode.NEVER
+        || graph.getCommitGroup() >= firstBoundedGroup
+        || probeBytes < MIN_SAVED_BYTES_PER_SLOT * slotCount
+        || size.rowCount() >= upperBounds.estimateSize(buildPlan).rowCount()) {
+      return build;
     }
+    Fragment stored =
+        !(build.root() instanceof PlanNode.ShuffleRead)
+                && endsWithFilter(buildPlan)
+                && size.getByteCount() <= MAX_STORED_SHARE * probeBytes
+            ? graph
+                .shuffleRows(build, Partitioning.ByTask::new, build.taskCount(), size, "")
+                .withDistribution(build.distribution())
+            : build;
+    if (stored.root() instanceof PlanNode.ShuffleRead read) {
+      joinChecks.add(
+          createJoinCheck(read.stageId(), Role.SHUFFLED_BUILD, size, stored, probeRead.stageId()));
+    }
+    return stored;
+  }
+
+  private static boolean endsWithFilter(LogicalNode plan) {
+    return plan instanceof LogicalNode.Filter
+        || (plan instanceof LogicalNode.Project project && endsWithFilter(project.input()));
   }
 
   private SizeCheck createJoinCheck(

@@ -123,7 +123,11 @@ record FrequentKeyPlanner(StageContext context) {
         Math.max(
             context.graph().getConfiguredPartitionCount(),
             context.sizing().countForState(size.getByteCount()));
-    return Math.min(partitionCount, MAX_PARTITIONS_PER_SLOT * context.sizing().slotCount());
+    int explicitLimit =
+        context.graph().getConfiguredPartitionCount() / StageContext.MAX_PARTITIONS_PER_KEY;
+    return Math.min(
+        partitionCount,
+        Math.max(MAX_PARTITIONS_PER_SLOT * context.sizing().slotCount(), explicitLimit));
   }
 
   private Fragment countKeys(Fragment sample, Estimate size, List<Fragment> listedKeys) {

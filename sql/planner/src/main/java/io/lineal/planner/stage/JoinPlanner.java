@@ -103,13 +103,14 @@ final class JoinPlanner {
       buildInput = broadcastSide(build);
     } else {
       List<Fragment> inputs = partitionSides(probe, probeInput, build);
-      if (canBroadcast(leftIsBuilt) && !inputs.getFirst().equals(probeInput)) {
-        context
-            .broadcasts()
-            .checkShuffledBuild(inputs.getLast(), build.plan(), inputs.getFirst(), probe.plan());
-      }
+      buildInput =
+          canBroadcast(leftIsBuilt) && !inputs.getFirst().equals(probeInput)
+              ? context
+                  .broadcasts()
+                  .checkShuffledBuild(
+                      inputs.getLast(), build.plan(), inputs.getFirst(), probe.plan())
+              : inputs.getLast();
       probeInput = inputs.getFirst();
-      buildInput = inputs.getLast();
     }
     double pairCount =
         equalities.isEmpty()

@@ -37,9 +37,9 @@ record StageContext(
   /**
    * A key may have half of a slot's share, and 16 times that of an explicitly counted partition.
    */
-  private static final double MIN_PARTS_PER_SLOT = 2;
+  private static final int MIN_PARTS_PER_SLOT = 2;
 
-  private static final double MAX_PARTITIONS_PER_KEY = 16;
+  static final int MAX_PARTITIONS_PER_KEY = 16;
 
   /** More keys are rarely skewed, and each costs a sample of its column. */
   private static final int MAX_SAMPLED_KEY_COUNT = 2;
@@ -80,7 +80,7 @@ record StageContext(
    * That is often why a script adds a salt, so no plan may choose such keys in place of more.
    */
   boolean isSkewed(List<? extends Expression> keys, Estimate size) {
-    double partCount =
+    int partCount =
         Math.max(
             MIN_PARTS_PER_SLOT * sizing.slotCount(),
             graph.getConfiguredPartitionCount() / MAX_PARTITIONS_PER_KEY);

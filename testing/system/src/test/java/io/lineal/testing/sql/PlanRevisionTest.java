@@ -108,12 +108,18 @@ class PlanRevisionTest {
    * The larger input is shuffled twice, so the join's shuffle starts after the smaller one has
    * ended.
    */
-  @Test
-  void broadcastsAShuffledInputThatIsSmall() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM clicks WHERE length(url) % 100 BETWEEN 4 AND 5",
+        "SELECT id, max(url) AS url FROM clicks GROUP BY id HAVING length(max(url)) % 100 BETWEEN 4 AND 5"
+      })
+  void broadcastsAShuffledInputThatIsSmall(String smallInput) {
     String query =
         """
-        SELECT count(*) a, count(b.url) b FROM (SELECT /*+ REPARTITION(id) */ id % 100000 AS key FROM range(12000000)) a
-        LEFT JOIN (SELECT * FROM clicks WHERE length(url) % 100 BETWEEN 4 AND 5) b ON a.key = b.id""";
+        SELECT count(*) a, count(b.url) b FROM (SELECT /*+ REPARTITION(id) */ id %% 100000 AS key FROM range(12000000)) a
+        LEFT JOIN (%s) b ON a.key = b.id"""
+            .formatted(smallInput);
     JobStatus status = runJob("CREATE TABLE t AS " + query);
 
     assertThat(countRevisions(status)).isOne();
