@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
  * collision only misleads an estimate.
  */
 final class Signatures {
-  private final Map<LogicalNode, Long> signaturesByNode = new IdentityHashMap<>();
+  private final IdentityHashMap<LogicalNode, Long> signaturesByNode = new IdentityHashMap<>();
   private final Map<ColumnReference, Long> signaturesByColumn = new HashMap<>();
 
   long getSignature(LogicalNode node) {

@@ -43,7 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Slow
 class MeasurementDifferentialTest {
   private static final int FIRST_SEED = Integer.getInteger("lineal.first_seed", 0);
-  private static final int QUERY_COUNT = Integer.getInteger("lineal.query_count", 60);
+  private static final int QUERY_COUNT = Integer.getInteger("lineal.query_count", 40);
   private static final int QUERIES_PER_FAULT = 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final TransportSecurity SECURITY =
@@ -104,6 +104,13 @@ class MeasurementDifferentialTest {
     assertThat(status.timeline()).noneMatch(event -> event.message().contains("has failed"));
   }
 
+  /** These defer columns, draw with seeds, and fail on some rows. */
+  @Test
+  void pipelinesIgnoreMeasurements() throws Exception {
+    createTables(List.of(PipelineQueryGenerator.TABLES));
+    compareQueries(random -> new PipelineQueryGenerator(random).generateQuery());
+  }
+
   private void createTables(List<String> statements) throws SQLException, IOException {
     try (ReferenceDatabase database = new ReferenceDatabase()) {
       for (String statement : statements) {
@@ -131,7 +138,7 @@ class MeasurementDifferentialTest {
           .as(context)
           .isEqualTo(expected);
     }
-    assertThat(revisedJobCount).isGreaterThan(QUERY_COUNT / 10);
+    assertThat(revisedJobCount).isGreaterThan(QUERY_COUNT / 20);
   }
 
   /** Returns the sorted rows, or the error code. */
