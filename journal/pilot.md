@@ -13,7 +13,8 @@ At 30,000 partitions of 13 million clicks, one task had 490,417 or 245,698 rows.
 | Change | Effect |
 | --- | --- |
 | A comparison of a cast, `to_date`, `year` or `date_trunc` is estimated as the range of its column that pruning derives anyway | The date filter is estimated within 0.1 of 30 days, and gets exception rows |
-| `HAVING count(*) >= k` keeps at most 1/k of the rows. That is a bound, not a guess | The hot visitors are broadcast |
+| `HAVING count(*) >= k` keeps at most 1/k of the rows. That is a bound, not a guess | The hot visitors are broadcast: the largest task has about 125,000 rows |
+| An explicit partition count makes the sample of frequent keys finer | The largest task of those two variants has 7,263 and 7,667 rows |
 | A shared view ranks its readers' keys. A join that can broadcast counts last, and by the size of that input | `dimension_left`: the largest task has 4,180 rows |
 
 Two simpler rules for shared views failed. Ignoring the keys of every join that can broadcast changed the original's plan at 2 million clicks, where the orders are small.

@@ -28,7 +28,8 @@ Widths are not carried over, since a projection has its input's signature. If th
 A stage is kept if its operators, output, task count and inputs equal a new one's. New sizes change every automatic task count, so a stage that otherwise equals a started one first takes that one's counts.
 A broadcast can read a finished hash shuffle. A worker's prefetches of a kept stage restart, since the new consumers may read other columns.
 
-Making the larger input wait for the smaller would idle slots. The smaller one only runs first, and the revision is dropped once a quarter of the larger shuffle is done.
+Making the larger input wait for the smaller idles slots, so at first the smaller one only ran first. The larger one's batches then took the slots between its stages, and only one of four runs was revised in time.
+Now the larger shuffle waits if it has four times the work. Otherwise the revision is dropped once a quarter of that shuffle is done.
 The first version missed `GROUP BY key HAVING ...` joined on that key, whose filter runs in the join's own stage. Such a filter now gets a stage whose rows stay in their tasks.
 
 ## Measurements
@@ -38,7 +39,7 @@ The first version missed `GROUP BY key HAVING ...` joined on that key, whose fil
 | Job | Before | With a revision |
 | --- | --- | --- |
 | An 805 MB broadcast, estimated at 17 MB, without the pilot | Fallback: 27.1 CPU s | 28.6 CPU s; one run each. Both discard the broadcast's 10 CPU s, which only [the pilot](pilot.md) saves |
-SMALL_ROW
+| A left join with 89 kB of aggregated orders, estimated at 6 MB, under a threshold of 4 MiB; three warm runs each | 492 MB of shuffle, 7.6 to 8.3 CPU s, 2.4 to 2.5 s | **15 MB, 5.3 to 6.1 CPU s, 1.8 to 2.0 s** |
 | An inner join whose runtime filter had already reduced the large side | 7.4 and 8.1 CPU s | 8.0 and 8.1 CPU s: no gain |
 
 Other wrong estimates, such as of a join's order, cause no revision yet. Their stages are measured, but planning again would delay most TPC-DS queries for an unknown gain.

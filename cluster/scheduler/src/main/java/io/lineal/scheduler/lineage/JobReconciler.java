@@ -110,11 +110,14 @@ public final class JobReconciler {
       return;
     }
     revisions.checkSizes(job);
+    RevisionPolicy revisionPolicy = new RevisionPolicy(job.state);
+    BitSet delayedIds = revisionPolicy.findDelayedStages();
     for (StageState stage : job.state.getStages()) {
       boolean active = needs.active.get(stage.getId());
       if (active
           && stage.findAttempt() == null
           && !job.isAwaitingRevision()
+          && !delayedIds.get(stage.getId())
           && areInputsSealed(job, stage)) {
 
         startAttempt(job, stage);
@@ -124,7 +127,7 @@ public final class JobReconciler {
         updateRun(run, needs.needed.get(stage.getId()), active);
       }
     }
-    BitSet earlyIds = new RevisionPolicy(job.state).findEarlyStages();
+    BitSet earlyIds = revisionPolicy.findEarlyStages();
     job.runnableStages.sort(
         URGENCY_ORDER
             .thenComparing(run -> !earlyIds.get(run.stage.getId()))

@@ -10,6 +10,7 @@ import io.lineal.scheduler.state.PlanState;
 import io.lineal.scheduler.state.StageState;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when the size of a sealed stage is worth planning its job again. */
@@ -159,6 +160,33 @@ public final class RevisionPolicy {
           && !job.getStage(check.stageId()).isSealed()) {
         stageIds.set(check.stageId());
         stageIds.or(job.getGraph().getAncestors(check.stageId()));
+      }
+    }
+    return stageIds;
+  }
+
+  /**
+   * Returns the shuffles that do not start before a far cheaper input of their join is measured.
+   * Their large batches would otherwise take the slots between that input's stages. Only the join
+   * reads such a shuffle, so no input waits for it in turn.
+   */
+  public BitSet findDelayedStages() {
+    BitSet stageIds = new BitSet();
+    for (SizeCheck check : plan.getPlan().sizeChecks()) {
+      if (check.role() == SizeCheck.Role.SHUFFLED_BUILD
+          && !job.getStage(check.stageId()).isSealed()) {
+        double remainingBytes =
+            IntStream.concat(
+                    IntStream.of(check.stageId()),
+                    job.getGraph().getAncestors(check.stageId()).stream())
+                .mapToObj(job::getStage)
+                .filter(stage -> !stage.isSealed())
+                .mapToDouble(stage -> stage.getPlan().estimatedBytes())
+                .sum();
+        if (remainingBytes
+            <= MAX_SHUFFLED_SHARE * job.getStage(check.otherStageId()).getPlan().estimatedBytes()) {
+          stageIds.set(check.otherStageId());
+        }
       }
     }
     return stageIds;

@@ -104,10 +104,6 @@ class PlanRevisionTest {
     assertThat(warehouse.readRows("SELECT count(*) FROM t")).containsExactly("99999");
   }
 
-  /**
-   * The larger input is shuffled twice, so the join's shuffle starts after the smaller one has
-   * ended.
-   */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -117,7 +113,7 @@ class PlanRevisionTest {
   void broadcastsAShuffledInputThatIsSmall(String smallInput) {
     String query =
         """
-        SELECT count(*) a, count(b.url) b FROM (SELECT /*+ REPARTITION(id) */ id %% 100000 AS key FROM range(12000000)) a
+        SELECT count(*) a, count(b.url) b FROM (SELECT id %% 100000 AS key FROM range(12000000)) a
         LEFT JOIN (%s) b ON a.key = b.id"""
             .formatted(smallInput);
     JobStatus status = runJob("CREATE TABLE t AS " + query);
