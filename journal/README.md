@@ -68,6 +68,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [sorting-and-windows](sorting-and-windows.md) | Prefix sorts and window frames |
 | [operator-memory](operator-memory.md) | Spilling, also when one key has most of the rows |
 | [late-materialization](late-materialization.md) | Keeping wide columns out of every shuffle, and the main job's roofline |
+| [row-sources](row-sources.md) | Unions, computed columns, text and any deduplication below a lookup |
 | [keyed-digest](keyed-digest.md) | A one-pass hash with a proven collision bound |
 | [shared-plan-reduction](shared-plan-reduction.md) | Filtering a shared view by the keys of its readers |
 | [copartitioning](copartitioning.md) | Partitioning an aggregation like the next join |

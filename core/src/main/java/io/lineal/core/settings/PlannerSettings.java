@@ -66,7 +66,7 @@ public final class PlannerSettings {
           "distinct.speculation",
           "auto",
           SettingParsers.createEnumParser(SpeculationMode.class),
-          "Whether DISTINCT first omits wide text columns, which the last stage then compares; if they differ, the job repeats its stages with all columns: always, never, or auto, if the other columns seem to identify a row and no write to the job's tables found a difference in the last 90 days.");
+          "Whether DISTINCT first omits wide columns, and ROW_NUMBER those that break ties, which a later stage then compares; if they differ, the job repeats its stages with all columns: always, never, or auto, if the other columns of a DISTINCT seem to identify a row and no write to the job's tables found a difference in the last 90 days.");
 
   public static final SettingKey<MeasurementMode> REVISIONS =
       new SettingKey<>(

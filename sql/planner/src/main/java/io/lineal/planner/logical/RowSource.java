@@ -62,7 +62,7 @@ public final class RowSource {
       SourceSelection ranks =
           node instanceof Filter filter ? SourceSelection.matchRank(filter) : null;
       if (ranks != null) {
-        selections.put(node.getInputs().getFirst(), ranks);
+        selections.put(SourceSelection.skipRenames(node.getInputs().getFirst()), ranks);
       }
       SourceSelection selection =
           selections.getOrDefault(node, SourceSelection.matchOperator(node, registry, factory));

@@ -64,16 +64,25 @@ public record SourceSelection(
     };
   }
 
+  /** Returns the first operator at or below {@code plan} that does more than rename columns. */
+  static LogicalNode skipRenames(LogicalNode plan) {
+    return plan instanceof Project project
+            && project.getExpressions().stream().allMatch(ColumnReference.class::isInstance)
+        ? skipRenames(project.input())
+        : plan;
+  }
+
   /** Returns null unless {@code filter} keeps only the rows with rank 1 in the window below it. */
   static @Nullable SourceSelection matchRank(Filter filter) {
-    if (!(filter.input() instanceof Window window)
+    if (!(skipRenames(filter.input()) instanceof Window window)
         || window.partitionKeys().isEmpty()
         || window.functions().size() != 1) {
       return null;
     }
     WindowFunction call = window.functions().getFirst();
     List<Expression> operands = List.of(call.column(), Expressions.createInt(1));
-    Expression first = filter.conjuncts().getFirst();
+    Expression first =
+        Expressions.substituteColumns(filter.conjuncts().getFirst(), expandColumns(filter.input()));
     return Set.of("rank", "dense_rank").contains(call.name())
             && (Expressions.isCall(first, "=") || Expressions.isCall(first, "<="))
             && Expressions.getArguments(first).equals(operands)

@@ -86,6 +86,19 @@ class SourceSelectionTest {
     assertEagerPlanGivesTable(ENRICHED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"rank", "dense_rank"})
+  void rankKeepsAllTiedRows(String function) {
+    warehouse.runJob(
+        "INSERT INTO clicks SELECT nullif(id, id - id % 2), ts - id % 3, k, amount, 'other' FROM clicks");
+    String query = ENRICHED.replace("row_number", function);
+
+    JobStatus status = runScript("INSERT OVERWRITE t " + query, DEFERRED);
+
+    assertThat(status.stages()).anyMatch(stage -> stage.description().contains("select 1 per key"));
+    assertEagerPlanGivesTable(query);
+  }
+
   @Test
   void seededDrawsDoNotDependOnThePlan() {
     warehouse.runJob("INSERT INTO clicks SELECT * FROM clicks WHERE id % 3 = 0");
