@@ -1,5 +1,7 @@
 package io.lineal.planner.stage;
 
+import io.lineal.planner.logical.LogicalNode.Project;
+import java.util.LinkedHashMap;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -137,16 +139,29 @@ final class DistinctPlanner {
 
   /** Returns the columns of {@link #readKeys} in which duplicates are equal. */
   List<ColumnReference> getKeys() {
-    return Lists.concat(getSelectiveKeys(), isSpeculative() ? listShuffledKeys() : List.of());
+    return Lists.concat(getSelectiveKeys(), isSpeculative() ? findShuffledKeys().values() : List.of());
   }
 
   private List<ColumnReference> getSelectiveKeys() {
     return words.isEmpty() ? selection.keys() : Lists.map(words, Assignment::column);
   }
 
-  /** Returns the digested keys that the shuffle has too, and that a short digest need not cover. */
-  private List<ColumnReference> listShuffledKeys() {
-    return words.isEmpty() ? List.of() : Lists.filter(selection.keys(), shuffledColumns::contains);
+  /**
+   * Maps the digested keys that the shuffle has too, and that a short digest need not cover, to
+   * their columns in the shuffle. A view above the DISTINCT renames them.
+   */
+  private Map<ColumnReference, ColumnReference> findShuffledKeys() {
+    Map<ColumnReference, ColumnReference> columnsByKey = new LinkedHashMap<>();
+    for (ColumnReference column : words.isEmpty() ? List.<ColumnReference>of() : shuffledColumns) {
+      Expression value = column;
+      for (LogicalNode node = plan; node instanceof Project project; node = project.input()) {
+        value = project.getDefinitions().getOrDefault(value, value);
+      }
+      if (value instanceof ColumnReference key && selection.keys().contains(key)) {
+        columnsByKey.putIfAbsent(key, column);
+      }
+    }
+    return columnsByKey;
   }
 
   /** Returns the input of the shuffle. */
@@ -156,14 +171,15 @@ final class DistinctPlanner {
       return reader.finishScan(exact);
     }
     Estimate input = context.estimateSize(selection.input());
-    List<ColumnReference> shuffled = listShuffledKeys();
+    Map<ColumnReference, ColumnReference> columnsByKey = findShuffledKeys();
+    List<ColumnReference> shuffled = List.copyOf(columnsByKey.keySet());
     List<Assignment> shortWords =
         ShortDigest.shortenWords(
             Lists.map(words, Assignment::column),
             Lists.filter(selection.keys(), key -> !omittedKeys.contains(key)),
             shuffled,
             ShortDigest.countBits(
-                Lists.filter(shuffled, key -> !partitionColumns.contains(key)), input, rowCount));
+                Lists.filter(shuffled, key -> !partitionColumns.contains(columnsByKey.get(key))), input, rowCount));
     Fragment optimistic = readKeys(omittedKeys, shortWords, purpose);
     return reader.finishScan(
         optimistic.withRoot(
