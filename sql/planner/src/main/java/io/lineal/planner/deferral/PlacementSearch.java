@@ -1,6 +1,7 @@
 package io.lineal.planner.deferral;
 
 import io.lineal.core.error.LinealException;
+import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.settings.PlannerSettings.LateMaterialization;
@@ -25,6 +26,7 @@ import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -292,24 +294,34 @@ public final class PlacementSearch {
     return cheapest.cost() * computeMargin(context) < early.cost() ? cheapest : early;
   }
 
-  /** A selection shuffles columns that the source need not emit, such as all keys of a DISTINCT. */
+  /**
+   * Measures the scanned columns behind the source's columns and the keys of its DISTINCT, since
+   * the width of a computed column can be a guess.
+   */
   private static double computeMargin(DeferralContext context) {
     RowSource source = context.source();
-    double rowWidth = 0;
+    List<ColumnReference> shuffled = new ArrayList<>(source.getColumns());
     for (LogicalNode node : RowSource.listOperators(source.getPlan())) {
-      if (context.isSource(node) || source.findSelection(node) != null) {
-        Estimate size = context.estimateSize(node);
-        if (size.columns().values().stream()
-            .anyMatch(column -> column.byteWidth() >= ColumnEstimate.WIDE_BYTE_COUNT)) {
-          return 1;
-        }
-        rowWidth = Math.max(rowWidth, size.getRowWidth(node.getColumns()));
+      if (source.findSelection(node) != null) {
+        shuffled.addAll(node.getColumns());
       }
+    }
+    Set<ColumnReference> scanned = source.findSourceColumns(shuffled);
+    double rowWidth = 0;
+    for (Scan scan : RowSource.listScans(source.getPlan())) {
+      Estimate size = context.estimateSize(scan);
+      List<ColumnReference> columns = Lists.filter(scan.columns(), scanned::contains);
+      if (columns.stream()
+          .anyMatch(
+              column -> size.getColumn(column).byteWidth() >= ColumnEstimate.WIDE_BYTE_COUNT)) {
+        return 1;
+      }
+      rowWidth = Math.max(rowWidth, size.getRowWidth(columns));
     }
     double narrowness =
         Math.clamp(
             (WIDE_ROW_BYTE_COUNT - rowWidth) / (WIDE_ROW_BYTE_COUNT - NARROW_ROW_BYTE_COUNT), 0, 1);
-    return 1 + (NARROW_ROW_MARGIN - 1) * narrowness;
+    return context.hasWideColumn() ? 1 : 1 + (NARROW_ROW_MARGIN - 1) * narrowness;
   }
 
   /** Returns the cheapest candidate near {@code start}. Its cost is infinite if none exists. */

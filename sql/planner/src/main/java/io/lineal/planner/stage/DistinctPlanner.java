@@ -1,7 +1,5 @@
 package io.lineal.planner.stage;
 
-import io.lineal.planner.logical.LogicalNode.Project;
-import java.util.LinkedHashMap;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
@@ -15,6 +13,7 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Filter;
 import io.lineal.planner.logical.LogicalNode.Join;
+import io.lineal.planner.logical.LogicalNode.Project;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.RowSource;
 import io.lineal.planner.logical.SourceSelection;
@@ -22,6 +21,7 @@ import io.lineal.planner.stage.SourceReader.DroppedRows;
 import io.lineal.planner.statistics.Estimate;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -139,7 +139,8 @@ final class DistinctPlanner {
 
   /** Returns the columns of {@link #readKeys} in which duplicates are equal. */
   List<ColumnReference> getKeys() {
-    return Lists.concat(getSelectiveKeys(), isSpeculative() ? findShuffledKeys().values() : List.of());
+    return Lists.concat(
+        getSelectiveKeys(), isSpeculative() ? findShuffledKeys().values() : List.of());
   }
 
   private List<ColumnReference> getSelectiveKeys() {
@@ -179,7 +180,9 @@ final class DistinctPlanner {
             Lists.filter(selection.keys(), key -> !omittedKeys.contains(key)),
             shuffled,
             ShortDigest.countBits(
-                Lists.filter(shuffled, key -> !partitionColumns.contains(columnsByKey.get(key))), input, rowCount));
+                Lists.filter(shuffled, key -> !partitionColumns.contains(columnsByKey.get(key))),
+                input,
+                rowCount));
     Fragment optimistic = readKeys(omittedKeys, shortWords, purpose);
     return reader.finishScan(
         optimistic.withRoot(
