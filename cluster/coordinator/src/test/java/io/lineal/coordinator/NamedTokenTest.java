@@ -411,6 +411,12 @@ class NamedTokenTest {
     return new LinealClient(List.of(target.getUrl()), name + "-0123456789");
   }
 
+  @Test
+  void onlyAnAdminListsOrAcceptsMismatches() {
+    assertDenied(() -> connectAs("analyst").listMismatches());
+    assertDenied(() -> connectAs("analyst").acceptMismatches());
+  }
+
   private static void assertDenied(ThrowingCallable call) {
     assertThatThrownBy(call)
         .hasMessageContaining("may not")

@@ -368,8 +368,12 @@ class BackupTest {
   private void checkKeysAppendOnce(boolean isPartialRestore) throws Exception {
     try (ProcessCluster cluster = startCluster()) {
       JobService service = cluster.createClient();
-      assertThat(service.listMismatches().isEmpty()).isEqualTo(!isPartialRestore);
-      assertThat(service.acceptMismatches().isEmpty()).isEqualTo(!isPartialRestore);
+      String url = "--coordinator=" + cluster.getUrl();
+      for (String action : List.of("status", "accept")) {
+        assertThat(command.runCommand("mismatch", action, url).getCheckedOutput())
+            .startsWith(isPartialRestore ? "PARTIAL_RESTORE: " : "No mismatch.");
+      }
+      assertThat(service.listMismatches()).isEmpty();
       for (String table : TABLES) {
         JobStatus status = service.submitJob(createAppend(table));
         assertThat(status.attached()).as("attached for key " + table).isTrue();
