@@ -95,6 +95,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | [task-fusion](task-fusion.md) | Small tasks in one operator tree, each with its fingerprint |
 | [small-tasks](small-tasks.md) | The fixed costs of small tasks and short batches |
 | [lookup-order](lookup-order.md) | Starting the large pages of a second scan first |
+| [stored-draw-inputs](stored-draw-inputs.md) | Draws above Python functions that vary |
 | [dataframe-identity](dataframe-identity.md) | What a DataFrame or an operation keeps between its jobs |
 | [spark-connect-cache](spark-connect-cache.md) | A cache that keeps its rows |
 | [python-functions](python-functions.md) | Python in child processes, and why Java functions are not |

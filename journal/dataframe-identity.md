@@ -37,6 +37,23 @@ Views keep reading the current files, because the manual promises that.
 
 The first version deadlocked: `CREATE TEMPORARY VIEW` was analyzed under the session's lock, which the planner's thread needed for the listing.
 
+## Which readers a refresh reaches
+
+Up to 0.4.1, a refresh removed every listing with the view's path, so an unrelated reader gained files. Now the analyzer reports the key of each reader step among a relation's sources, and a refresh or a write below a cache removes only those listings.
+A view's steps already had these keys. `refreshByPath` still selects by path, which the errors for changed files rely on. A cache of an earlier release names no reader, so it keeps the old rule.
+
+## Views of the shell
+
+The shell repeated each definition before each job, rewritten to select the original names. That kept no types and no repeated names, and a `*` cost a job.
+
+| Option | Verdict |
+| --- | --- |
+| Rewrite with casts as well | A cast cannot refuse a narrowing. Not built |
+| A session on the coordinator | Needs storage, expiry and failover for a few views. Not built |
+| **The shell keeps the resolved views, and sends them with each request** | Chosen. They are the objects of a Spark Connect session, and the coordinator keeps nothing. Caches and Python code grant access, so a client cannot send those |
+
+A first attempt parsed stored views with the request's parameters, but the text already has their values. The real difference was a column's name, `'${text}'` at the definition and `'secret'` later, so a definition is now analyzed from the stored text.
+
 ## Scopes
 
 Returning the views' text inside the relation needs no storage, but a loop that replaces a view by a query of itself would escape that text once more in each round. A hidden view per query would grow the record without end.

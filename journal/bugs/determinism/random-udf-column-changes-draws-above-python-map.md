@@ -1,5 +1,7 @@
 # A random column of a Python UDF changed the draws above a Python map
 
+[Storing the rows](../../stored-draw-inputs.md) has replaced this fix, and closed its open case.
+
 - **Found by** a model tester, who rechecked [the rank as a key](varying-column-changes-draws-above-python-map.md). It is a regression from 0.4.0.
 - **Symptom.** The map's first column was a UUID from a UDF with `asNondeterministic`. The two parts of a split by `rand(42)` had 162 of 200 rows between them.
 - **Cause.** `PythonRowOrder` counted no Python function as random, and did not follow the arguments of a scalar one.

@@ -1,5 +1,7 @@
 # A timestamp column changed the draws above a Python map
 
+[Storing the rows](../../stored-draw-inputs.md) has replaced this fix, and closed its open case.
+
 - **Found by** a model tester. It was a regression from 0.4.0.
 - **Symptom.** The output of `mapInPandas` had `current_timestamp()`. Of 1,000 rows, 146 were in neither of `rand(42) < 0.8` and `>= 0.8`, and 160 in both, although the column was dropped before the draw.
 - **Cause.** The row's key was a hash of all output columns.

@@ -73,7 +73,7 @@ class ShellTest(unittest.TestCase):
             ALTER TABLE t RENAME COLUMN a TO z;
             TABLE `order`""")
         self.assertEqual(result.stdout.splitlines(), ["a,b c,'x`y',a + 1,x,y,p,q,n", "1,2,x`y,2,1,2,0,0,7"], result.stderr)
-        self.assertRegex(result.stderr, "SQL_INVALID: In an earlier USE or temporary view.*'a'")
+        self.assertRegex(result.stderr, "SQL_INVALID: .*In view order: .*\\[a, b c\\].*define it again")
 
     def test_a_view_with_parameters_keeps_its_columns(self):
         script = """
@@ -85,6 +85,13 @@ class ShellTest(unittest.TestCase):
             self.command += options
             result = self.run_script(script)
             self.assertEqual(result.stdout.splitlines(), [header, "1,2,secret"], result.stderr)
+
+    def test_a_view_keeps_its_types_and_the_values_of_markers(self):
+        self.command.append("--param=text=${x}")
+        result = self.run_script("""
+            CREATE TABLE t AS SELECT 1L AS a; CREATE TEMP VIEW v AS SELECT a, :text AS b FROM t;
+            CREATE OR REPLACE TABLE t AS SELECT 2 AS a; SELECT typeof(a) AS type, * FROM v""")
+        self.assertEqual(result.stdout.splitlines(), ["type,a,b", "bigint,2,${x}"], result.stderr)
 
     def test_the_star_of_a_view_confirms_no_csv_header(self):
         with open(f"{self.directory}/names.csv", "w") as file:

@@ -129,6 +129,11 @@ public record PythonFunction(
     return evalType == 100 || evalType == 101;
   }
 
+  /** Returns false only if PySpark has declared that equal arguments give equal results. */
+  public boolean mayVaryBetweenJobs() {
+    return !isMovable || findKind() == Kind.MAP || findKind() == Kind.GROUPED_MAP;
+  }
+
   public Kind findKind() {
     return Objects.requireNonNull(Kind.findKind(evalType));
   }

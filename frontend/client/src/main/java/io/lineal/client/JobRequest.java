@@ -1,5 +1,6 @@
 package io.lineal.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param warehouse the directory of Iceberg tables; null selects the coordinator's default
  * @param jars the archives of user functions
  * @param submissionKey makes a repeated submit attach to the same job, while history retains it
+ * @param session the temporary views and namespace from {@link JobService#updateSession}; opaque
  */
 public record JobRequest(
     String sql,
@@ -20,7 +22,8 @@ public record JobRequest(
     Map<String, String> settings,
     Map<String, String> parameters,
     List<String> jars,
-    @Nullable String submissionKey) {
+    @Nullable String submissionKey,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String session) {
   /** The limit on a request in JSON. */
   public static final int MAX_BYTES = 8 << 20;
 
@@ -33,15 +36,37 @@ public record JobRequest(
     jars = List.copyOf(Objects.requireNonNullElse(jars, List.of()));
   }
 
+  public JobRequest(
+      String sql,
+      Map<String, String> tables,
+      @Nullable String warehouse,
+      Map<String, String> settings,
+      Map<String, String> parameters,
+      List<String> jars,
+      @Nullable String submissionKey) {
+    this(sql, tables, warehouse, settings, parameters, jars, submissionKey, null);
+  }
+
   public JobRequest(String sql, Map<String, String> tables, @Nullable String warehouse) {
     this(sql, tables, warehouse, Map.of(), Map.of(), List.of(), null);
   }
 
   public JobRequest withSettings(Map<String, String> newSettings) {
-    return new JobRequest(sql, tables, warehouse, newSettings, parameters, jars, submissionKey);
+    return new JobRequest(
+        sql, tables, warehouse, newSettings, parameters, jars, submissionKey, session);
+  }
+
+  public JobRequest withSql(String newSql) {
+    return new JobRequest(
+        newSql, tables, warehouse, settings, parameters, jars, submissionKey, session);
+  }
+
+  public JobRequest withSession(String newSession) {
+    return new JobRequest(
+        sql, tables, warehouse, settings, parameters, jars, submissionKey, newSession);
   }
 
   public JobRequest withSubmissionKey(@Nullable String key) {
-    return new JobRequest(sql, tables, warehouse, settings, parameters, jars, key);
+    return new JobRequest(sql, tables, warehouse, settings, parameters, jars, key, session);
   }
 }

@@ -44,6 +44,13 @@ public interface JobService {
   /** Plans a job without running it. */
   String explainJob(JobRequest request, ExplainFormat format);
 
+  /**
+   * Applies the SET, USE and temporary view statements of {@code request} without a job. Returns
+   * the request with the resulting settings and session, and without its SQL. The coordinator keeps
+   * nothing.
+   */
+  JobRequest updateSession(JobRequest request);
+
   /** Returns a job's plan as text with the measurements of each stage: EXPLAIN ANALYZE. */
   String getAnalyzedPlan(String jobId);
 

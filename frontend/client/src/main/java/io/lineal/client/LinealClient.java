@@ -152,6 +152,16 @@ public final class LinealClient implements JobService {
   @Override
   public String explainJob(JobRequest request, ExplainFormat format) {
     String path = API + "/explain?format=" + format.name().toLowerCase(Locale.ROOT);
+    return sendPlanningRequest(path, request, LinealClient::readText);
+  }
+
+  @Override
+  public JobRequest updateSession(JobRequest request) {
+    return sendPlanningRequest(
+        API + "/session", request, body -> HttpTransport.readJson(body, JobRequest.class));
+  }
+
+  private <T> T sendPlanningRequest(String path, JobRequest request, BodyReader<T> reader) {
     Request post = new Request(path, HttpTransport.encodeBody(request));
     // A resend plans from the start, so the first request gets all the time. A store error
     // concerns the inputs, and is not retried.
@@ -159,7 +169,7 @@ public final class LinealClient implements JobService {
             retryTimeout,
             Collections.max(List.of(retryTimeout, RetryPolicy.MIN_RESPONSE_TIMEOUT)),
             Set.of(ErrorCode.NOT_LEADER))
-        .runAttempts(() -> 0, timeout -> sendRequest(post, timeout, LinealClient::readText));
+        .runAttempts(() -> 0, timeout -> sendRequest(post, timeout, reader));
   }
 
   @Override

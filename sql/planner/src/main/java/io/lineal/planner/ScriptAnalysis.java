@@ -42,9 +42,22 @@ public record ScriptAnalysis(
       Catalog catalog,
       Functions functions,
       PlanningContext context) {
+    SourceText source = new SourceText(sql);
+    List<Statement> statements =
+        Planner.limitDepth(() -> ScriptParser.parseScript(sql, context.parameters()));
     Planner.DescribedStatements result =
-        Planner.describeStatements(
-            parseScript(sql), new SourceText(sql), session, catalog, functions, context);
+        Planner.describeStatements(statements, source, session, catalog, functions, context);
+    if (!context.parameters().isEmpty()) {
+      // Only the first analysis has the positions of errors.
+      result =
+          Planner.describeStatements(
+              Lists.map(statements, statement -> parseStoredText(statement, source)),
+              source,
+              session,
+              catalog,
+              functions,
+              context);
+    }
     ResultRows inspection = result.inspection();
     return new ScriptAnalysis(
         result.columns(),
@@ -53,6 +66,20 @@ public record ScriptAnalysis(
             : Lists.map(inspection.getRows(), ScriptAnalysis::convertRow),
         result.session(),
         result.cacheUsage());
+  }
+
+  /**
+   * A view's text has the parameters' values, after which later jobs name its unaliased columns.
+   */
+  private static Statement parseStoredText(Statement statement, SourceText source) {
+    return statement instanceof Statement.CreateView view
+        ? new Statement.CreateView(
+            view.name(),
+            view.columns(),
+            view.replace(),
+            ScriptParser.parseQuery(view.text(), source),
+            view.text())
+        : statement;
   }
 
   private static List<@Nullable Object> convertRow(List<Expression> literals) {

@@ -1,6 +1,7 @@
 package io.lineal.coordinator.common;
 
 import io.lineal.storage.Uris;
+import io.lineal.table.planning.SharedInputs;
 import java.util.List;
 
 /** The directories below a coordinator's state URI, apart from those of {@code JobLayout}. */
@@ -66,7 +67,7 @@ public record StateLayout(String rootUri) {
   }
 
   public String getSessionCacheDirectory() {
-    return Uris.resolveUri(rootUri, "session-caches-v1");
+    return Uris.resolveUri(rootUri, SharedInputs.SESSION_CACHE_DIRECTORY);
   }
 
   public String getJarDirectory() {

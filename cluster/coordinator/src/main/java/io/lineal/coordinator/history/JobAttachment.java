@@ -131,7 +131,9 @@ public record JobAttachment(
             settings,
             new TreeMap<>(request.parameters()),
             request.jars());
-    return Digests.computeDigest(MessageChannel.encodeMessage(parts));
+    String session = request.session();
+    return Digests.computeDigest(
+        MessageChannel.encodeMessage(session == null ? parts : List.of(parts, session)));
   }
 
   /** The text of an archived job is empty. */

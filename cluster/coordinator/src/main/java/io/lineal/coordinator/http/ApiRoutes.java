@@ -69,6 +69,7 @@ final class ApiRoutes {
             (exchange, jobId) ->
                 exchange.sendText(HttpCall.TEXT_TYPE, getJobs(exchange).getAnalyzedPlan(jobId))),
         new Route("POST", API + "/explain", Access.TOKEN, this::explainJob),
+        new Route("POST", API + "/session", Access.TOKEN, this::updateSession),
         new Route(
             "GET",
             API + "/cluster",
@@ -154,6 +155,14 @@ final class ApiRoutes {
             exchange.sendText(
                 format == ExplainFormat.JSON ? HttpCall.JSON_TYPE : HttpCall.TEXT_TYPE,
                 getJobs(exchange).explainJob(exchange.readJsonBody(JobRequest.class), format)));
+  }
+
+  private void updateSession(HttpCall exchange, String unused) throws IOException {
+    bodyBudget.runRequest(
+        exchange,
+        () ->
+            exchange.sendJson(
+                200, getJobs(exchange).updateSession(exchange.readJsonBody(JobRequest.class))));
   }
 
   /** The generator is closed only on success, because closing would complete a partial array. */

@@ -25,6 +25,8 @@ import io.lineal.planner.PlanningContext;
 import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.explain.Explainer;
 import io.lineal.planner.parser.ScriptSettings;
+import io.lineal.planner.session.CacheUsage;
+import io.lineal.planner.session.ClientSession;
 import io.lineal.planner.session.SessionState;
 import io.lineal.planner.stage.PlanLimits;
 import io.lineal.rpc.Addresses;
@@ -167,8 +169,14 @@ public final class JobPlanner {
         _ -> {});
   }
 
-  /** Resolves the names and types of a script, and changes nothing. */
-  public ScriptAnalysis analyzeScript(JobRequest request, SessionState session) {
+  /**
+   * Resolves the names and types of a script, and changes nothing.
+   *
+   * @param isPreparation whether the action's jobs follow, and must read the versions in the keys
+   *     of draw inputs
+   */
+  public ScriptAnalysis analyzeScript(
+      JobRequest request, SessionState session, boolean isPreparation) {
     PlanningContext context =
         createContext(request, request.jars(), 1, CoordinatorClock.SYSTEM.readInstant());
     PlanningRun run = new PlanningRun(PlanningRun.MAX_CPU_TIME);
@@ -178,11 +186,19 @@ public final class JobPlanner {
           WarehouseCatalog tables = openCatalog(request, state);
           tables.presetVersions(getSharedInputs().getVersions());
           Catalog catalog = run.exemptCatalog(tables);
-          return useFunctions(
-              request,
-              request.jars(),
-              functions ->
-                  ScriptAnalysis.analyzeScript(request.sql(), state, catalog, functions, context));
+          ScriptAnalysis analysis =
+              useFunctions(
+                  request,
+                  request.jars(),
+                  functions ->
+                      ScriptAnalysis.analyzeScript(
+                          request.sql(), state, catalog, functions, context));
+          CacheUsage.Missing missing = analysis.cacheUsage().missing();
+          if (isPreparation
+              && ((missing != null && missing.isDrawInput()) || state.caches().hasDrawInput())) {
+            getSharedInputs().pinVersions(tables.describePinnedVersions());
+          }
+          return analysis;
         });
   }
 
@@ -248,7 +264,7 @@ public final class JobPlanner {
         getWarehouse(request),
         request.settings(),
         request.parameters(),
-        session,
+        selectSession(request, session),
         context.slotCount(),
         hasRemoteWorkers,
         context.digestKey(),
@@ -361,10 +377,16 @@ public final class JobPlanner {
         hasRemoteWorkers);
   }
 
+  private static SessionState selectSession(JobRequest request, SessionState session) {
+    String clientSession = request.session();
+    return clientSession == null ? session : ClientSession.decodeState(clientSession);
+  }
+
   private static SessionState applySettings(JobRequest request, SessionState session) {
-    return session.withSettings(
-        ScriptSettings.applyTimeZone(
-            request.sql(), request.parameters(), Settings.parse(request.settings())));
+    return selectSession(request, session)
+        .withSettings(
+            ScriptSettings.applyTimeZone(
+                request.sql(), request.parameters(), Settings.parse(request.settings())));
   }
 
   private WarehouseCatalog openCatalog(JobRequest request, SessionState session) {

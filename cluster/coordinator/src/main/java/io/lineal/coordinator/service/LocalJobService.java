@@ -24,6 +24,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.planner.ScriptAnalysis;
+import io.lineal.planner.session.ClientSession;
 import io.lineal.planner.session.SessionState;
 import io.lineal.storage.ConditionalWrites;
 import io.lineal.storage.Store;
@@ -143,7 +144,22 @@ public final class LocalJobService implements SessionJobService {
   @Override
   public ScriptAnalysis analyzeScript(JobRequest request, SessionState session) {
     JobRequest admitted = permissions.admitRequest(request);
-    return guardPlanning(admitted, () -> planner.analyzeScript(admitted, session));
+    return guardPlanning(admitted, () -> planner.analyzeScript(admitted, session, false));
+  }
+
+  @Override
+  public ScriptAnalysis prepareScript(JobRequest request, SessionState session) {
+    JobRequest admitted = permissions.admitRequest(request);
+    return guardPlanning(admitted, () -> planner.analyzeScript(admitted, session, true));
+  }
+
+  @Override
+  public JobRequest updateSession(JobRequest request) {
+    SessionState state = analyzeScript(request, JobPlanner.NO_SESSION).session();
+    return request
+        .withSql("")
+        .withSettings(state.settings().values())
+        .withSession(ClientSession.encodeState(state));
   }
 
   private <T> T guardPlanning(JobRequest request, Supplier<T> planning) {

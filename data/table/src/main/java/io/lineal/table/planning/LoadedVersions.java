@@ -80,9 +80,12 @@ public final class LoadedVersions {
    * @param preset the result of {@link #loadConsistentVersions} that was pinned, or {@link #NONE}
    */
   public boolean isConsistent(LoadedVersions preset) {
-    return versions.size() < 2
-        || preset.listAddresses().containsAll(listAddresses())
-        || isCurrent();
+    // A table of a session's cache has one commit, and so fits any state of the others.
+    List<String> addresses =
+        listAddresses().stream()
+            .filter(address -> !address.contains("/" + SharedInputs.SESSION_CACHE_DIRECTORY + "/"))
+            .toList();
+    return addresses.size() < 2 || preset.listAddresses().containsAll(addresses) || isCurrent();
   }
 
   /** Loads the tables again, and returns whether none has changed. */

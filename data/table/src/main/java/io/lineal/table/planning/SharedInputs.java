@@ -47,16 +47,37 @@ public final class SharedInputs {
   /** The table option that selects a listing of the {@link ListingStore}. */
   public static final String READER_OPTION = "reader";
 
+  /** In the state directory; has the tables in which sessions store rows. */
+  public static final String SESSION_CACHE_DIRECTORY = "session-caches-v1";
+
   private final @Nullable ListingStore listingStore;
-  private final SharedLoads<TableListing> listings = new SharedLoads<>();
-  private final SharedLoads<StoredListing> readerListings = new SharedLoads<>();
+  private final SharedLoads<TableListing> listings;
+  private final SharedLoads<StoredListing> readerListings;
   private final Set<String> sampledPaths = ConcurrentHashMap.newKeySet();
   private LoadedVersions versions = LoadedVersions.NONE;
   private PinnedViews views = PinnedViews.NONE;
   private @Nullable Instant time;
 
   public SharedInputs(@Nullable ListingStore listingStore) {
+    this(listingStore, new SharedLoads<>(), new SharedLoads<>());
+  }
+
+  private SharedInputs(
+      @Nullable ListingStore listingStore,
+      SharedLoads<TableListing> listings,
+      SharedLoads<StoredListing> readerListings) {
     this.listingStore = listingStore;
+    this.listings = listings;
+    this.readerListings = readerListings;
+  }
+
+  /** Returns a copy for a job whose target the later jobs read, and so must not keep as it was. */
+  public SharedInputs copyInputs() {
+    SharedInputs copy = new SharedInputs(listingStore, listings, readerListings);
+    copy.versions = versions;
+    copy.views = views;
+    copy.time = time;
+    return copy;
   }
 
   /** Returns the submit time of the first job. */
@@ -86,6 +107,22 @@ public final class SharedInputs {
         || !(earlierViews.containsAll(pinned.views()) || earlier.isCurrent())
         || (!earlier.getVersions().isEmpty()
             && !(pinned.loadedVersions().agreesWith(earlier) && versions.isConsistent(earlier)))) {
+      versions = versions.loadConsistentVersions();
+      throw new OutdatedException();
+    }
+  }
+
+  /**
+   * Adds the versions of an analysis, which unlike a submit has not checked that they are one
+   * state.
+   *
+   * @throws OutdatedException as {@link #addVersions} does
+   */
+  public void pinVersions(PinnedVersions pinned) {
+    LoadedVersions earlier = versions;
+    versions = pinned.loadedVersions().addMissing(earlier);
+    views = views.addMissing(pinned.views());
+    if (!versions.isConsistent(earlier)) {
       versions = versions.loadConsistentVersions();
       throw new OutdatedException();
     }

@@ -9,23 +9,30 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Settings;
-import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.task.Cancellation;
 import io.lineal.planner.parser.ScriptNotices;
 import io.lineal.planner.parser.ScriptParser;
+import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.parser.Statement;
+import io.lineal.planner.parser.TableStatement;
+import io.lineal.planner.parser.ViewStatement;
+import io.lineal.planner.session.ClientSession;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a shell's statements, each as one job after the {@link Preamble}. */
+/**
+ * Runs a shell's statements, each as one job. Every request has the settings and the resolved
+ * temporary views that the earlier statements have left.
+ */
 public final class ShellSession {
   /** Prints a job's rows or analyzed plan. */
   public interface Printer {
@@ -37,13 +44,11 @@ public final class ShellSession {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Pattern EXPLAIN =
       Pattern.compile("(?i)EXPLAIN\\b(?<analyze>\\s+ANALYZE\\b)?");
-  private static final Pattern LINE_NUMBER = Pattern.compile("^line (\\d+)(?=, column )");
 
   private final JobService service;
-  private final JobRequest template;
+
   private final ResultFormat format;
-  private final ViewDefinitions viewDefinitions = new ViewDefinitions();
-  private Preamble preamble = Preamble.EMPTY;
+  private JobRequest template;
   private volatile boolean isInterrupted;
 
   public ShellSession(JobService service, JobRequest template, ResultFormat format) {
@@ -66,7 +71,8 @@ public final class ShellSession {
     }
     String sql = explain.group().replaceAll("\\S", " ") + text.substring(explain.end());
     if (explain.group("analyze") == null) {
-      System.out.println(explainStatement(preamble, sql));
+      String plan = sendRequest(sql, request -> service.explainJob(request, ExplainFormat.TEXT));
+      System.out.println(plan);
       return null;
     }
     JobStatus status = runJob(sql, listener);
@@ -91,7 +97,7 @@ public final class ShellSession {
   }
 
   List<String> listLocalNames() {
-    List<String> names = new ArrayList<>(preamble.listViews());
+    List<String> names = new ArrayList<>(listViewNames());
     names.addAll(template.tables().keySet());
     return names;
   }
@@ -108,38 +114,12 @@ public final class ShellSession {
     if (statements.isEmpty()) {
       return null;
     }
-    Preamble extended =
-        statements.size() == 1
-            ? preamble.tryAppend(
-                sql,
-                statements.getFirst(),
-                Settings.parse(template.settings()).getValue(SqlSettings.TIME_ZONE))
-            : null;
-    if (extended != null) {
-      // The parser has checked a SET, and dropping a view that is broken must succeed.
-      if (statements.getFirst() instanceof Statement.CreateView
-          || statements.getFirst() instanceof Statement.Use) {
-        var _ =
-            explainStatement(extended.removeLast(), Preamble.terminateStatement(sql) + "SELECT 1");
-      }
-      if (statements.getFirst() instanceof Statement.CreateView view
-          && ViewDefinitions.mayChangeColumns(view)
-          && isReadableWithoutNames(view)) {
-        JobStatus description =
-            runJob("DESCRIBE QUERY SELECT * FROM (%s)".formatted(view.text()), listener);
-        if (description.state() != JobState.SUCCEEDED) {
-          return new EndedJob(description, () -> {});
-        }
-        List<String> names = readColumn(description, 0);
-        if (ViewDefinitions.areSelectable(names)) {
-          extended = extended.rewriteLast(viewDefinitions.formatDefinition(view, names));
-        }
-      }
-      preamble = extended;
+    if (statements.size() == 1 && isSessionStatement(statements.getFirst())) {
+      template = sendRequest(sql, service::updateSession);
       return null;
     }
     JobStatus status = runJob(sql, listener);
-    JobRequest request = createRequest(preamble.formatFor(sql) + sql);
+    JobRequest request = template.withSql(sql);
     return new EndedJob(
         status,
         () ->
@@ -151,20 +131,23 @@ public final class ShellSession {
                 }));
   }
 
-  /**
-   * Returns false if the view reads a CSV file whose header is only a guess. A column's name in a
-   * script confirms that guess, so the shell must not add one.
-   */
-  private boolean isReadableWithoutNames(Statement.CreateView view) {
-    try {
-      var _ = explainStatement(preamble, "SELECT 1 FROM (%s) LIMIT 0".formatted(view.text()));
-      return true;
-    } catch (LinealException e) {
-      if (e.getCode() == ErrorCode.CORRUPT_INPUT || e.getCode() == ErrorCode.INVALID_ARGUMENT) {
-        return false;
-      }
-      throw e;
-    }
+  private boolean isSessionStatement(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateView _ -> true;
+      case ViewStatement.Drop _, TableStatement.Drop _ ->
+          listViewNames()
+              .contains(
+                  String.join(".", ((Statement.Definition) statement).name().names)
+                      .toLowerCase(Locale.ROOT));
+      default -> ScriptSettings.isPreamble(statement);
+    };
+  }
+
+  private Set<String> listViewNames() {
+    String session = template.session();
+    return session == null
+        ? Set.of()
+        : ClientSession.decodeState(session).temporaryViews().keySet();
   }
 
   private static boolean needsScript(Statement statement) {
@@ -174,13 +157,9 @@ public final class ShellSession {
         || statement instanceof Statement.Commit;
   }
 
-  private String explainStatement(Preamble earlier, String sql) {
-    return sendRequest(earlier, sql, request -> service.explainJob(request, ExplainFormat.TEXT));
-  }
-
   private JobStatus runJob(String sql, Consumer<JobStatus> listener) {
     return service.followJob(
-        sendRequest(preamble, sql, service::submitJob),
+        sendRequest(sql, service::submitJob),
         POLL_INTERVAL,
         status -> {
           listener.accept(status);
@@ -190,34 +169,9 @@ public final class ShellSession {
         });
   }
 
-  /** Makes the line of an error refer to {@code sql}. */
-  private <T> T sendRequest(Preamble earlier, String sql, Function<JobRequest, T> call) {
-    String prefix = earlier.formatFor(sql);
-    try {
-      return Cancellation.runWithCheck(
-          this::checkNotInterrupted, () -> call.apply(createRequest(prefix + sql)));
-    } catch (LinealException e) {
-      Matcher position = LINE_NUMBER.matcher(String.valueOf(e.getMessage()));
-      if (!position.find()) {
-        throw e;
-      }
-      long line = Long.parseLong(position.group(1)) - prefix.lines().count();
-      throw new LinealException(
-          e.getCode(),
-          position.replaceFirst(line > 0 ? "line " + line : "In an earlier USE or temporary view"),
-          e);
-    }
-  }
-
-  private JobRequest createRequest(String sql) {
-    return new JobRequest(
-        sql,
-        template.tables(),
-        template.warehouse(),
-        template.settings(),
-        viewDefinitions.addParameters(template.parameters(), sql),
-        template.jars(),
-        null);
+  private <T> T sendRequest(String sql, Function<JobRequest, T> call) {
+    return Cancellation.runWithCheck(
+        this::checkNotInterrupted, () -> call.apply(template.withSql(sql)));
   }
 
   private void checkNotInterrupted() {

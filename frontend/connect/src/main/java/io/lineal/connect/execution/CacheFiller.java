@@ -1,5 +1,6 @@
 package io.lineal.connect.execution;
 
+import com.google.common.collect.Maps;
 import io.lineal.client.JobRequest;
 import io.lineal.client.JobStatus;
 import io.lineal.connect.session.CacheEntry;
@@ -13,8 +14,10 @@ import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
 import io.lineal.table.planning.SharedInputs;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -25,24 +28,46 @@ record CacheFiller(Operation operation) {
   /** Returns a state in which all cached relations that {@code sql} reads are stored. */
   SessionState fillCaches(String sql) {
     Session session = operation.session;
+    Set<String> drawInputKeys = new HashSet<>();
     while (true) {
       operation.checkNotInterrupted();
       SessionRecord record = session.getRecord();
-      SessionState state = session.createSqlState(record, sql);
+      SessionState state = session.createSqlState(record, sql, drawInputKeys);
       CacheUsage.Missing missing =
-          record.caches().values().stream().anyMatch(entry -> entry.layout() == null)
+          state.caches().entries().values().stream().anyMatch(entry -> entry.layout() == null)
+                  || session.mayCallPython(sql, state)
               ? operation
                   .jobs
-                  .analyzeScript(session.createRequest(sql), state)
+                  .prepareScript(session.createRequest(sql), state)
                   .cacheUsage()
                   .missing()
               : null;
       if (missing == null) {
         return state;
       }
-      CacheEntry entry = Objects.requireNonNull(record.caches().get(missing.key()));
-      fillEntry(sql, state, entry.id(), missing);
+      // A cache copies the stored draw inputs, so that it changes no draw above it.
+      if (!missing.isDrawInput() && drawInputKeys.addAll(listStoredDrawInputs(record))) {
+        continue;
+      }
+      if (missing.isDrawInput() && drawInputKeys.add(missing.key())) {
+        if (!record.caches().containsKey(missing.key())) {
+          session.updateCaches(
+              entries ->
+                  entries.putIfAbsent(
+                      missing.key(), CacheEntry.createEmpty(CacheEntry.Kind.DRAW_INPUT, "", null)));
+        }
+      } else {
+        fillEntry(
+            sql, state, Objects.requireNonNull(record.caches().get(missing.key())).id(), missing);
+      }
     }
+  }
+
+  private static Set<String> listStoredDrawInputs(SessionRecord record) {
+    return Maps.filterValues(
+            record.caches(),
+            entry -> entry.kind() == CacheEntry.Kind.DRAW_INPUT && entry.layout() != null)
+        .keySet();
   }
 
   /** A write that ends during the job finds the sources, and so gives the entry another id. */
@@ -58,11 +83,16 @@ record CacheFiller(Operation operation) {
     // The job has the SQL of its reader, so only its name tells it apart.
     Map<String, String> settings = new HashMap<>(request.settings());
     settings.put(JobSettings.NAME.name(), "cache");
-    // The rows outlast the action, so they must include the session's latest writes.
+    // The rows of a cache outlast the action, so they must include the session's latest writes.
+    // Those of a draw input must have the versions in its key.
+    SharedInputs inputs =
+        missing.isDrawInput()
+            ? operation.inputs.copyInputs()
+            : new SharedInputs(new Listings(session));
     JobStatus job =
         operation
             .jobs
-            .shareInputs(new SharedInputs(new Listings(session)))
+            .shareInputs(inputs)
             .submitJob(
                 request
                     .withSettings(settings)

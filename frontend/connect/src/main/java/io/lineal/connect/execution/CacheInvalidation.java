@@ -13,7 +13,6 @@ import io.lineal.planner.parser.ViewStatement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.storage.Uris;
 import io.lineal.table.location.Globs;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -107,15 +106,11 @@ record CacheInvalidation(Operation operation) {
       }
     }
     // Cached rows must come from the written files.
-    Set<String> cachedTargets = new HashSet<>(changed);
-    Collection<CacheEntry> entries = operation.session.getRecord().caches().values();
-    cachedTargets.removeIf(
-        target ->
-            entries.stream()
-                .noneMatch(
-                    entry ->
-                        entry.kind() == CacheEntry.Kind.CACHE && readsAny(entry, Set.of(target))));
-    new Listings(operation.session).refreshPaths(cachedTargets);
+    Set<String> cachedSources = new HashSet<>();
+    operation.session.getRecord().caches().values().stream()
+        .filter(entry -> entry.kind() == CacheEntry.Kind.CACHE && readsAny(entry, changed))
+        .forEach(entry -> cachedSources.addAll(entry.sources()));
+    new Listings(operation.session).refreshReaders(cachedSources, changed);
     discardRows(operationId, changed, removed);
   }
 
@@ -145,14 +140,14 @@ record CacheInvalidation(Operation operation) {
     CacheEntry entry = operation.session.getRecord().caches().get(name.key());
     // The new files may have made the view's own query invalid.
     sources.addAll(entry == null ? Set.of() : entry.sources());
-    new Listings(operation.session).refreshPatterns(sources);
+    new Listings(operation.session).refreshReaders(sources);
     discardRows(operation.getId(), listSources(name.name()), Set.of(), name.key());
   }
 
   void refreshPath(String path) {
-    Set<String> directories = Set.of(Uris.normalizeUri(path));
-    new Listings(operation.session).refreshPaths(directories);
-    discardRows(operation.getId(), directories, Set.of());
+    String directory = Uris.normalizeUri(path);
+    new Listings(operation.session).refreshPath(directory);
+    discardRows(operation.getId(), Set.of(directory), Set.of());
   }
 
   private static Set<String> listSources(String name) {

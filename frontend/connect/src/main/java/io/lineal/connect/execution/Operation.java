@@ -40,7 +40,7 @@ final class Operation implements QueryRunner {
   final String key;
   final OperationLog log;
   private final Listings listings;
-  private final SharedInputs inputs;
+  final SharedInputs inputs;
   private volatile boolean isInterrupted;
 
   Operation(SessionJobService jobs, Session session, String key) {
@@ -231,6 +231,12 @@ final class Operation implements QueryRunner {
   @Override
   public String storeCode(byte[] code) {
     return session.store().writeCode(session, "function.pickle", code);
+  }
+
+  @Override
+  public boolean hasNondeterministicFunction() {
+    return session.getRecord().sqlState().python().functions().values().stream()
+        .anyMatch(function -> !function.isMovable());
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.lineal.connect.session;
 
+import io.lineal.planner.logical.Lists;
 import io.lineal.planner.session.CacheState.Layout;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,9 @@ public record CacheEntry(
     /** The client has no DataFrame of it, but a temporary view may read it. */
     RELEASED_CHECKPOINT,
     /** A DataFrame of {@code spark.sql} reads it, and the client never releases one of those. */
-    PINNED_CHECKPOINT
+    PINNED_CHECKPOINT,
+    /** Rows below a seeded draw. The key has their sources' versions, so no write outdates them. */
+    DRAW_INPUT
   }
 
   public static CacheEntry createEmpty(Kind kind, String storageLevel, @Nullable String ownerName) {
@@ -58,11 +62,18 @@ public record CacheEntry(
         : this;
   }
 
+  /** Up to format version 2, the sources did not name their readers. */
+  CacheEntry addUnknownReaders() {
+    return kind == Kind.CACHE
+        ? withContent(Set.copyOf(Lists.append(List.copyOf(sources), Listings.ANY_READER)), layout)
+        : this;
+  }
+
   public CacheEntry handleSourceChange() {
     return switch (kind) {
       case CACHE -> discardRows();
       case SPLIT -> withKind(Kind.OUTDATED_SPLIT);
-      case OUTDATED_SPLIT, CHECKPOINT, RELEASED_CHECKPOINT, PINNED_CHECKPOINT -> this;
+      case OUTDATED_SPLIT, CHECKPOINT, RELEASED_CHECKPOINT, PINNED_CHECKPOINT, DRAW_INPUT -> this;
     };
   }
 

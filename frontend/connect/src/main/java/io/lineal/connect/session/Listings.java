@@ -3,6 +3,7 @@ package io.lineal.connect.session;
 import io.lineal.coordinator.common.StoredJson;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.planner.session.CacheUsage;
 import io.lineal.table.location.Globs;
 import io.lineal.table.planning.SharedInputs;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * used last.
  */
 public final class Listings implements SharedInputs.ListingStore {
+  /** The source of an earlier release's cache, which stands for each reader of its paths. */
+  static final String ANY_READER = CacheUsage.READER_PREFIX + "*";
+
   private static final int MAX_LISTING_COUNT = 256;
   private static final String DESCRIBED_PREFIX = "described:";
 
@@ -98,29 +102,41 @@ public final class Listings implements SharedInputs.ListingStore {
     return session.store().getFrameFiles().hasMarker(session, DESCRIBED_PREFIX + path);
   }
 
-  /**
-   * Makes the readers list again that have a path at, above or below one of {@code directories}.
-   */
-  public void refreshPaths(Set<String> directories) {
-    updateEntries(
-        entries ->
-            entries.removeIf(
-                entry ->
-                    entry.patterns().stream()
-                        .anyMatch(
-                            pattern ->
-                                directories.stream()
-                                    .anyMatch(
-                                        directory ->
-                                            Globs.mayBeWithin(pattern, directory)
-                                                || Globs.mayBeWithin(
-                                                    directory, Globs.unescapeText(pattern))))));
+  /** Makes all readers list again that have a path at, above or below {@code directory}. */
+  public void refreshPath(String directory) {
+    updateEntries(entries -> entries.removeIf(entry -> overlapsAny(entry, Set.of(directory))));
   }
 
-  /** Makes the readers list again that have one of {@code patterns}. */
-  public void refreshPatterns(Set<String> patterns) {
+  /** Makes the readers among {@code sources} list again, and no others of the same paths. */
+  public void refreshReaders(Set<String> sources) {
+    updateEntries(entries -> entries.removeIf(entry -> isSource(entry, sources)));
+  }
+
+  /**
+   * Like {@link #refreshReaders}, for the listings that a write to {@code directories} outdates.
+   */
+  public void refreshReaders(Set<String> sources, Set<String> directories) {
     updateEntries(
-        entries -> entries.removeIf(entry -> !Collections.disjoint(entry.patterns(), patterns)));
+        entries ->
+            entries.removeIf(entry -> isSource(entry, sources) && overlapsAny(entry, directories)));
+  }
+
+  private static boolean isSource(ListingEntry entry, Set<String> sources) {
+    String readerKey = entry.readerKey().substring(0, entry.readerKey().lastIndexOf('/'));
+    return sources.contains(CacheUsage.READER_PREFIX + readerKey)
+        || (sources.contains(ANY_READER)
+            && (sources.contains("**") || !Collections.disjoint(entry.patterns(), sources)));
+  }
+
+  private static boolean overlapsAny(ListingEntry entry, Set<String> directories) {
+    return entry.patterns().stream()
+        .anyMatch(
+            pattern ->
+                directories.stream()
+                    .anyMatch(
+                        directory ->
+                            Globs.mayBeWithin(pattern, directory)
+                                || Globs.mayBeWithin(directory, Globs.unescapeText(pattern))));
   }
 
   private void moveToFront(ListingEntry entry) {

@@ -3,6 +3,7 @@ package io.lineal.connect.session;
 import io.lineal.client.JobRequest;
 import io.lineal.coordinator.access.Caller;
 import io.lineal.core.Digests;
+import io.lineal.core.plan.PythonFunction;
 import io.lineal.planner.session.CacheState;
 import io.lineal.planner.session.SessionState;
 import io.lineal.planner.session.SessionState.TemporaryView;
@@ -71,16 +72,36 @@ public record Session(SessionStore store, String id, String key, String serverId
 
   /** Returns what the planner needs of {@code record} for {@code sql}. */
   public SessionState createSqlState(SessionRecord record, String sql) {
-    return createSqlState(record, sql, record.sqlState().temporaryViews());
+    return createSqlState(record, sql, Set.of());
+  }
+
+  /** Only a script with a seeded draw reads stored draw inputs: those of {@code drawInputKeys}. */
+  public SessionState createSqlState(SessionRecord record, String sql, Set<String> drawInputKeys) {
+    return createSqlState(record, sql, record.sqlState().temporaryViews(), drawInputKeys);
+  }
+
+  /** Returns false only if {@code sql} calls no Python function in {@code state}. */
+  public boolean mayCallPython(String sql, SessionState state) {
+    return !state.python().functions().isEmpty()
+        || Stream.of(
+                Stream.of(sql),
+                QueryScope.streamTexts(state.temporaryViews()),
+                QueryScope.streamTexts(state.scopes()))
+            .flatMap(texts -> texts)
+            .anyMatch(
+                text -> text.contains(PythonFunction.CALL_NAME) || text.contains("python_map("));
   }
 
   /** For a script that may replace any view, so that no scope can read one by its name. */
   public SessionState createDefinitionState(SessionRecord record, String sql) {
-    return createSqlState(record, sql, Map.of());
+    return createSqlState(record, sql, Map.of(), Set.of());
   }
 
   private SessionState createSqlState(
-      SessionRecord record, String sql, Map<String, TemporaryView> stableViews) {
+      SessionRecord record,
+      String sql,
+      Map<String, TemporaryView> stableViews,
+      Set<String> drawInputKeys) {
 
     JobRequest request =
         SparkProperties.createRequest("", record.properties(), store.getDefaultWarehouse());
@@ -89,13 +110,17 @@ public record Session(SessionStore store, String id, String key, String serverId
         .caches()
         .forEach(
             (cacheKey, entry) -> {
+              boolean isDrawInput = entry.kind() == CacheEntry.Kind.DRAW_INPUT;
+              if (isDrawInput && !drawInputKeys.contains(cacheKey)) {
+                return;
+              }
               String uri = store.getCacheFiles().getTableUri(key, entry.id());
               entries.put(
                   cacheKey,
                   new CacheState.Entry(
                       Globs.escapeText(uri) + "?format=iceberg",
                       entry.layout(),
-                      entry.kind() == CacheEntry.Kind.CACHE));
+                      isDrawInput || entry.kind() == CacheEntry.Kind.CACHE));
             });
     return record
         .sqlState()

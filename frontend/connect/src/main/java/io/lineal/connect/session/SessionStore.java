@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionStore {
   static final Duration IDLE_TIMEOUT = Duration.ofHours(24);
   private static final Duration RENEWAL_INTERVAL = Duration.ofHours(1);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int MAX_SESSION_COUNT = 100_000;
   private static final int MAX_RECORD_BYTES = 16 << 20;
   private static final long MAX_ARTIFACT_BYTES = 1L << 30;
@@ -317,13 +317,20 @@ public final class SessionStore {
       return findVersion(key);
     }
     byte[] json = null;
-    for (int formatVersion = FORMAT_VERSION; json == null && formatVersion > 0; formatVersion--) {
-      json = JsonEnvelope.unwrapValue(formatVersion, content);
+    int formatVersion = FORMAT_VERSION + 1;
+    while (json == null && formatVersion > 1) {
+      json = JsonEnvelope.unwrapValue(--formatVersion, content);
     }
     if (json == null) {
       throw new LinealException(
           ErrorCode.CORRUPT_INPUT,
           uri + " is damaged, or a later release wrote it; create a new session");
+    }
+    SessionRecord record = StoredJson.decodeObject(uri, json, SessionRecord.class);
+    if (formatVersion < 3) {
+      record =
+          record.updateCaches(
+              entries -> entries.replaceAll((_, entry) -> entry.addUnknownReaders()));
     }
     Version version =
         new Version(
@@ -331,7 +338,7 @@ public final class SessionStore {
             Long.parseLong(Uris.getFileName(uri).replace(StoredJson.SUFFIX, "")),
             objects.getLast().modifiedTimeMillis(),
             json.length,
-            StoredJson.decodeObject(uri, json, SessionRecord.class),
+            record,
             RestoredSessions.hasMarker(Uris.resolveUri(directoryUri, key), allObjects));
     versions.put(key, version);
     return version;

@@ -188,6 +188,10 @@ final class PythonTranslator {
   }
 
   private String formatFunction(CommonInlineUserDefinedFunction function) {
-    return SqlText.quoteString(defineFunction(function).formatJson());
+    PythonFunction defined = defineFunction(function);
+    if (defined.mayVaryBetweenJobs()) {
+      relations.addAllKeys();
+    }
+    return SqlText.quoteString(defined.formatJson());
   }
 }

@@ -32,6 +32,9 @@ public interface QueryRunner {
   /** Returns whether a table has partition fields, and runs no job. */
   boolean isPartitioned(String quotedName);
 
+  /** Returns whether the session has registered a function with {@code asNondeterministic}. */
+  boolean hasNondeterministicFunction();
+
   /** Returns the keys of the session's cached relations. */
   Set<String> listCacheKeys();
 

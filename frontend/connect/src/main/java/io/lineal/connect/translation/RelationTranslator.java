@@ -45,6 +45,12 @@ final class RelationTranslator {
   private final Set<Long> openReferences = new HashSet<>();
   private final List<Observation> observations = new ArrayList<>();
   private final QueryRunner runner;
+  private final Set<Long> readerPlanIds = new HashSet<>();
+
+  /** Each adds its key to a step that has none. */
+  private final List<Runnable> keyAdditions = new ArrayList<>();
+
+  private boolean isView;
   private boolean keysAllSteps;
   private @Nullable String readerKey;
 
@@ -91,6 +97,9 @@ final class RelationTranslator {
   }
 
   String formatQuery(String stepId) {
+    if (runner.hasNondeterministicFunction()) {
+      addAllKeys();
+    }
     return steps.formatQuery(stepId);
   }
 
@@ -131,20 +140,31 @@ final class RelationTranslator {
     if (!relation.hasSample()) {
       runner.closeSplits(planId);
     }
-    return steps.putStep(id, addCacheKey(step, relation));
+    Runnable keyAddition = () -> steps.putStep(id, step.addKey(CacheKeys.formatFrameKey(relation)));
+    String prefix = CacheKeys.formatFramePrefix(relation);
+    if (keysAllSteps
+        || readerPlanIds.contains(planId)
+        || runner.listCacheKeys().stream().anyMatch(key -> key.startsWith(prefix))) {
+      keyAddition.run();
+    } else {
+      steps.putStep(id, step);
+      keyAdditions.add(keyAddition);
+    }
+    return id;
   }
 
   /** A view's steps need keys, because the client can cache any of them later. */
   String addViewRelation(Relation relation) {
-    keysAllSteps = true;
+    isView = true;
+    addAllKeys();
     return addRelation(relation);
   }
 
-  private Step addCacheKey(Step step, Relation relation) {
-    String prefix = CacheKeys.formatFramePrefix(relation);
-    return keysAllSteps || runner.listCacheKeys().stream().anyMatch(key -> key.startsWith(prefix))
-        ? step.addKey(CacheKeys.formatFrameKey(relation))
-        : step;
+  /** Gives all earlier and later steps their keys, so that the session can store any of them. */
+  void addAllKeys() {
+    keysAllSteps = true;
+    keyAdditions.forEach(Runnable::run);
+    keyAdditions.clear();
   }
 
   private String readReference(long planId) {
@@ -160,7 +180,7 @@ final class RelationTranslator {
   private Step createStep(Relation relation) {
     return switch (relation.getRelTypeCase()) {
       case READ -> {
-        readerKey = findReaderKey(relation);
+        readerKey = relation.getRead().hasDataSource() ? findReaderKey(relation) : null;
         yield ReadTranslator.translateRead(relation.getRead(), this);
       }
       case LOCAL_RELATION, CACHED_LOCAL_RELATION, CHUNKED_CACHED_LOCAL_RELATION ->
@@ -315,14 +335,18 @@ final class RelationTranslator {
           ? createStep(root)
           : Step.createIdentity(addRelation(root));
     }
-    return new SqlTranslator(this).translateQuery(root, references);
+    return new SqlTranslator(this).translateQuery(relation, references);
   }
 
-  /** Returns null in a view, which reads the current files. */
+  /**
+   * Returns the key of the step, which also selects its listing; null in a view, which has none.
+   */
   @Nullable String findReaderKey(Relation relation) {
-    return relation.getCommon().hasPlanId() && !keysAllSteps
-        ? CacheKeys.formatFrameKey(relation)
-        : null;
+    if (!relation.getCommon().hasPlanId() || isView) {
+      return null;
+    }
+    readerPlanIds.add(relation.getCommon().getPlanId());
+    return CacheKeys.formatFrameKey(relation);
   }
 
   @SuppressWarnings("deprecation") // Clients before 4.0 send a map.

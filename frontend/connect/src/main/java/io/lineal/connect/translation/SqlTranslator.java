@@ -15,7 +15,8 @@ record SqlTranslator(RelationTranslator relations) {
   static final String SCOPE_ARGUMENT = "(scope)";
 
   /** {@code references} has the DataFrames that the query names. */
-  Step translateQuery(Relation root, List<Relation> references) {
+  Step translateQuery(Relation relation, List<Relation> references) {
+    Relation root = relation.hasWithRelations() ? relation.getWithRelations().getRoot() : relation;
     List<String> definitions =
         Lists.map(
             Lists.filter(references, Relation::hasSubqueryAlias),
@@ -29,7 +30,8 @@ record SqlTranslator(RelationTranslator relations) {
         definitions.isEmpty()
             ? query
             : "WITH %s SELECT * FROM (%s)".formatted(String.join(", ", definitions), query),
-        root);
+        root.getSql(),
+        relation);
   }
 
   /** Returns the statements of {@code sql} with the values of its arguments. */
@@ -91,8 +93,8 @@ record SqlTranslator(RelationTranslator relations) {
     return query;
   }
 
-  private Step createQuery(String query, Relation relation) {
-    Expression scope = relation.getSql().getNamedArgumentsMap().get(SCOPE_ARGUMENT);
+  private Step createQuery(String query, SQL sql, Relation relation) {
+    Expression scope = sql.getNamedArgumentsMap().get(SCOPE_ARGUMENT);
     Step step =
         Step.createQuery(query)
             .addStrings(scope == null ? List.of() : List.of(scope.getLiteral().getString()));

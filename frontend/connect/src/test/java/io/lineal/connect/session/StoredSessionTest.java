@@ -41,12 +41,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredSessionTest {
   private static final Path MODULE = Path.of(System.getProperty("lineal.home"), "frontend/connect");
 
+  private static final String VIEW_SOURCE = CacheUsage.VIEW_PREFIX + "v";
+
   @AutoClose final Stores store = Stores.create();
 
   @ParameterizedTest
   @ValueSource(strings = {"0.4.0", "0.4.1"})
   void opensTheRecordOfARelease(String version) {
-    assertOpens(MODULE.resolve("src/test/resources/stored-formats").resolve(version));
+    assertOpens(
+        MODULE.resolve("src/test/resources/stored-formats").resolve(version),
+        Set.of(VIEW_SOURCE, Listings.ANY_READER));
   }
 
   @Test
@@ -54,9 +58,8 @@ class StoredSessionTest {
     Path directory = MODULE.resolve("target/stored-formats");
     Directories.deleteRecursively(directory);
     Session session = createSessionStore(directory).openSession(Caller.LOCAL, "user", "id", "");
-    session.updateRecord(_ -> createSampleRecord(session.serverId()));
-
-    assertOpens(directory);
+    session.updateRecord(_ -> createSampleRecord(session.serverId(), Set.of(VIEW_SOURCE)));
+    assertOpens(directory, Set.of(VIEW_SOURCE));
   }
 
   @Test
@@ -81,11 +84,11 @@ class StoredSessionTest {
         .anyMatch(source -> Globs.mayBeWithin(source, path));
   }
 
-  private void assertOpens(Path directory) {
+  private void assertOpens(Path directory, Set<String> sources) {
     Session session = createSessionStore(directory).findSession(Caller.LOCAL, "user", "id");
 
     assertThat(session).isNotNull();
-    assertThat(session.getRecord()).isEqualTo(createSampleRecord(session.serverId()));
+    assertThat(session.getRecord()).isEqualTo(createSampleRecord(session.serverId(), sources));
   }
 
   /** The clock precedes every modification time, so a read never renews the sample's record. */
@@ -98,7 +101,7 @@ class StoredSessionTest {
         InstantSource.fixed(Instant.EPOCH));
   }
 
-  private static SessionRecord createSampleRecord(String serverId) {
+  private static SessionRecord createSampleRecord(String serverId, Set<String> sources) {
     List<ColumnDescription> columns =
         List.of(
             new ColumnDescription("id", DataType.BIGINT, true, "The key"),
@@ -124,12 +127,13 @@ class StoredSessionTest {
             CacheEntry.Kind.CACHE,
             "0801",
             CacheUsage.VIEW_PREFIX + "v",
-            Set.of(CacheUsage.VIEW_PREFIX + "v"),
+            sources,
             new CacheState.Layout(
                 columns,
                 2,
                 List.of(new CacheState.SortKey(0, true, false)),
                 true,
+                null,
                 null,
                 null,
                 null,

@@ -164,9 +164,10 @@ final class RowKeys {
   }
 
   /**
-   * The function forms new rows, whose positions depend on the division into tasks, and whose
-   * values may differ between jobs. So a key is the row's number in the {@link PythonRowOrder}. The
-   * rows then return to their tasks and positions, if anything observes those.
+   * The function forms new rows, whose positions depend on the division into tasks. So a key is the
+   * row's number in a sort by all columns. The session stores the keys with the rows, because the
+   * values may differ between jobs. The rows then return to their tasks and positions, if anything
+   * observes those.
    */
   private KeyedPlan addToPythonMap(LogicalNode.PythonMap map, KeyedPlan input) {
     List<Assignment> assignments = new ArrayList<>();
@@ -181,7 +182,7 @@ final class RowKeys {
         new Window(
             Plans.addColumns(map.withInputs(List.of(input.plan())), assignments),
             List.of(),
-            new PythonRowOrder(registry).createOrderings(map),
+            Lists.map(map.columns(), Ordering::createAscending),
             List.of(number));
     return createSource(
         new Sort(new Sort(numbered, orderings.subList(0, 1), true), orderings, false),

@@ -29,6 +29,8 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
    *
    * @param literalNames the names of columns and fields that are made from literals, which a
    *     redaction replaces; null up to release 0.4.0
+   * @param sourceVersions digests of what a cache has read, if that determines its rows; otherwise
+   *     null
    */
   public record Layout(
       List<ColumnDescription> columns,
@@ -38,7 +40,8 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
       @Nullable Partitioning partitioning,
       @Nullable List<Integer> sourceKeyFields,
       @Nullable RowKeyLayout rowKeys,
-      @Nullable List<String> literalNames) {}
+      @Nullable List<String> literalNames,
+      @Nullable List<String> sourceVersions) {}
 
   /**
    * Describes the last {@code fieldCount} fields of a cache's table, which have the rows' keys for
@@ -78,6 +81,10 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
   public record Partitioning(List<Integer> columnIndexes, int partitionCount) {}
 
   public record SortKey(int columnIndex, boolean descending, boolean nullsFirst) {}
+
+  public boolean hasDrawInput() {
+    return entries.keySet().stream().anyMatch(key -> key.startsWith(CacheUsage.DRAW_INPUT_PREFIX));
+  }
 
   public CacheState withTarget(String key) {
     return new CacheState(scope, entries, key);

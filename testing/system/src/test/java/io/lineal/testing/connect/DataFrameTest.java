@@ -48,15 +48,6 @@ class DataFrameTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A session has two [readers](dataframes.md#reading) of one path, and refreshes a view over one, or caches one and writes the path",
-      effect =
-          "The other reader also gets the new files, unlike in Spark. To keep its rows, call `localCheckpoint` first")
-  @ExpectedToFail(
-      value = "A refresh selects the listings by their paths",
-      withExceptions = AssertionError.class)
   void refreshOfAViewKeepsTheFilesOfAnotherReader() {
     try (ProcessCluster cluster = startCluster()) {
       assertThat(
@@ -77,15 +68,6 @@ class DataFrameTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A Python function of groups or partitions returns a column with other values in each action, such as a UUID from Python code or a hash of the current time, which [sorts before](sql.md#seeded-draws) the columns that identify a row",
-      effect =
-          "Seeded draws above it change between actions, so two filters on one draw lose and repeat rows. Cache the function's result")
-  @ExpectedToFail(
-      value = "The planner cannot see which columns of a Python function vary",
-      withExceptions = AssertionError.class)
   void drawsRepeatAboveAMapWhoseFirstColumnIsRandom() {
     assertThat(runProgram("draws_above_random_column.py")).isEqualTo("300\n");
   }
@@ -104,7 +86,27 @@ class DataFrameTest {
   }
 
   @Test
+  void storesTheRowsBelowADraw() {
+    runProgram("test_draw_inputs.py", "DrawInputTest");
+  }
+
+  /** {@code bin/pyspark-differential sessions} records the digests. */
+  @Test
+  void keepsRowsBetweenActionsAsSparkDoes() {
+    runProgram("sessions.py", "--digests=" + PROGRAMS.resolve("session-digests.txt"));
+  }
+
+  @Test
   void keepsCachedRowsThroughKills() {
+    runWithStandbys("test_cache.py", "FaultTest");
+  }
+
+  @Test
+  void keepsTheRowsBelowADrawThroughKills() {
+    runWithStandbys("test_draw_inputs.py", "DrawInputFaultTest");
+  }
+
+  private void runWithStandbys(String name, String testClass) {
     try (ProcessCluster cluster =
         new ProcessCluster(
             createPythonCommand(),
@@ -114,8 +116,7 @@ class DataFrameTest {
             "--worker-cores=1",
             "--worker-memory=512m",
             "--restart-delay=100ms")) {
-      new SparkClients(cluster, directory)
-          .runPython(PROGRAMS.resolve("test_cache.py"), "FaultTest");
+      new SparkClients(cluster, directory).runPython(PROGRAMS.resolve(name), testClass);
     }
   }
 

@@ -266,7 +266,8 @@ class CatalogViewTest extends CatalogFixture {
       category = KnownIssue.Category.WRONG_RESULT,
       trigger =
           "Columns are reordered below the `SELECT * ... UNION` of a view that Spark or release 0.4.0 has stored, and [no table's history](ddl.md#views) shows it, as after `DROP TABLE`",
-      effect = "The rows of one operand have their values in other columns, as in Spark")
+      effect =
+          "The rows of one operand have their values in other columns. Spark returns the same rows, because the stored text has no column order")
   @ExpectedToFail(
       value = "Nothing has stored the earlier order of the input's columns",
       withExceptions = AssertionError.class)

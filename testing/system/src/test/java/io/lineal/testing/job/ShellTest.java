@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.testing.process.LinealCommand;
 import io.lineal.testing.process.ProcessCluster;
 import io.lineal.testing.process.SparkClients;
-import io.lineal.testsupport.KnownIssue;
 import io.lineal.testsupport.Slow;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Most assertions are in a Python program, because Java cannot create a pseudoterminal. */
 @Slow
@@ -27,15 +25,6 @@ class ShellTest {
   }
 
   @Test
-  @KnownIssue(
-      category = KnownIssue.Category.WRONG_RESULT,
-      trigger =
-          "A table's columns change below a temporary view of [`lineal shell`](shell.md): their types, or their order or number if the view's query has `*` and either two columns of one name or a CSV input with a guessed header",
-      effect =
-          "The view follows the table, so its column list can name other columns. Spark keeps the view's columns and types, or fails")
-  @ExpectedToFail(
-      value = "The repeated definition can select only unique names",
-      withExceptions = AssertionError.class)
   void viewKeepsColumnsOfOneName(@TempDir Path directory) {
     String script =
         """
@@ -46,10 +35,6 @@ class ShellTest {
   }
 
   @Test
-  @KnownIssue.SameAs("viewKeepsColumnsOfOneName")
-  @ExpectedToFail(
-      value = "The repeated definition has no types",
-      withExceptions = AssertionError.class)
   void viewRefusesATypeThatDoesNotWidenToItsOwn(@TempDir Path directory) {
     String script =
         """

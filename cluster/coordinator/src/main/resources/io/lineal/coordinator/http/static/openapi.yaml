@@ -122,6 +122,17 @@ paths:
             text/plain: { schema: { type: string } }
             application/json: { schema: { type: object } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/session:
+    post:
+      operationId: updateSession
+      summary: Applies SET, USE and temporary view statements without a job.
+      requestBody: { $ref: "#/components/requestBodies/JobRequest" }
+      responses:
+        "200":
+          description: The request with the resulting settings and session, and with empty SQL. The coordinator keeps nothing.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/JobRequest" } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/cluster:
     get:
       operationId: getClusterStatus
@@ -224,6 +235,7 @@ components:
         parameters: { type: object, additionalProperties: { type: string } }
         jars: { type: array, items: { type: string }, description: Locations that the coordinator can read. }
         submission_key: { type: [string, "null"], minLength: 1, maxLength: 1024 }
+        session: { type: [string, "null"], description: "The temporary views and namespace, as updateSession has returned them. Opaque." }
     JobState: { enum: [RUNNING, COMMITTING, SUCCEEDED, FAILED, CANCELLED] }
     Determinism: { enum: [DETERMINISTIC, ORDER_SENSITIVE, RANDOM] }
     JobStatus:

@@ -4,7 +4,6 @@ import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
-import io.lineal.planner.analyzer.query.CachedRelations;
 import io.lineal.planner.analyzer.query.FileNameTable;
 import io.lineal.planner.analyzer.query.FrameRows;
 import io.lineal.planner.analyzer.query.Namespace;
@@ -76,7 +75,12 @@ public final class FrameAnalyzer {
       if (!openIds.add(id)) {
         throw SqlErrors.createInvalid(reference, "Step " + id + " reads itself");
       }
-      FrameRows rows = analyzeCacheableStep(new FrameStep(step, this, context)).addPlanId(id);
+      FrameRows rows =
+          context
+              .namespace()
+              .getCaches()
+              .substituteStep(step, analyzeStep(new FrameStep(step, this, context)), context)
+              .addPlanId(id);
       openIds.remove(id);
       if (!isRepeated(step) || !Plans.findOuterColumns(rows.getPlan()).isEmpty()) {
         return rows;
@@ -96,16 +100,6 @@ public final class FrameAnalyzer {
     return shared.rows().getPlan() instanceof LogicalNode.BroadcastHint
         ? read.withPlan(new LogicalNode.BroadcastHint(read.getPlan()))
         : read;
-  }
-
-  /** The columns that a cached step has dropped are not stored, so no reader can use them. */
-  private FrameRows analyzeCacheableStep(FrameStep step) {
-    FrameRows rows = analyzeStep(step);
-    CachedRelations caches = step.context().namespace().getCaches();
-    String key = step.syntax().findKey();
-    return caches.isCached(key)
-        ? new FrameRows(caches.substituteRows(key, rows.relation(), step.getNode(), step.context()))
-        : rows;
   }
 
   private FrameRows analyzeStep(FrameStep step) {

@@ -54,6 +54,7 @@ final class FramePythonMaps {
     Expression call =
         PythonCalls.createCall(
             function.withArgumentNames(Lists.map(named, NamedColumn::name)),
+            false,
             List.copyOf(sent.subList(keys.size(), sent.size())),
             step.getExpression(1, 0),
             prepared.createAnalyzer("python_map", step.context()));

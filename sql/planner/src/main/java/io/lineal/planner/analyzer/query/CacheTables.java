@@ -45,7 +45,11 @@ final class CacheTables {
 
   private CacheTables() {}
 
-  static Layout describeLayout(Relation rows, boolean storesKeys, QueryContext context) {
+  static Layout describeLayout(
+      Relation rows,
+      boolean storesKeys,
+      @Nullable List<String> sourceVersions,
+      QueryContext context) {
     Relation stored = selectStoredColumns(rows);
     List<ColumnReference> columns = stored.getColumns();
     Repartition repartition = findPartitioning(rows);
@@ -71,7 +75,8 @@ final class CacheTables {
             .selectNames(
                 Lists.map(
                     rows.namedColumns(),
-                    column -> new Field(column.name(), column.column().type()))));
+                    column -> new Field(column.name(), column.column().type()))),
+        sourceVersions);
   }
 
   /** Changes the shared plans below {@code plan}. */

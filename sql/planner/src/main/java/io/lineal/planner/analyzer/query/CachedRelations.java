@@ -1,13 +1,17 @@
 package io.lineal.planner.analyzer.query;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.QueryOutput;
+import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.SqlErrors;
 import io.lineal.planner.session.CacheState;
 import io.lineal.planner.session.CacheUsage;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -31,7 +36,15 @@ import org.jspecify.annotations.Nullable;
 public final class CachedRelations {
   private record Unstored(String key, Relation rows) {}
 
+  private static final Set<String> READER_OPERATORS = Set.of("files", "query", "to_schema");
+
+  final DrawInputs drawInputs = new DrawInputs();
+  private final SourceReads sourceReads = new SourceReads();
   private final CacheState state;
+
+  /** The keys of the DataFrame steps that may keep a listing, by a column of each scan below. */
+  private final SetMultimap<ColumnReference, String> readerKeysByColumn = HashMultimap.create();
+
   private final List<Unstored> unstored = new ArrayList<>();
   private final List<CacheUsage.Name> names = new ArrayList<>();
   private final Set<ColumnReference> notNullColumns = new HashSet<>();
@@ -74,8 +87,44 @@ public final class CachedRelations {
     return CacheUsage.TABLE_PREFIX + state.scope() + name;
   }
 
+  /** Returns the rows of a DataFrame step, which come from the session if it has stored them. */
+  public FrameRows substituteStep(Frame.Step step, FrameRows original, QueryContext context) {
+    String key = step.findKey();
+    if (key == null) {
+      return original;
+    }
+    if (READER_OPERATORS.contains(step.operator())) {
+      for (LogicalNode node : Plans.listAllNodes(List.of(original.getPlan()))) {
+        if (node instanceof LogicalNode.Scan scan && !scan.columns().isEmpty()) {
+          readerKeysByColumn.put(scan.columns().getFirst(), key);
+        }
+      }
+    }
+    FrameRows rows = substituteDrawInput(key, original, step.id(), context);
+    // The columns that a cached step has dropped are not stored, so no reader can use them.
+    return isCached(key)
+        ? new FrameRows(substituteRows(key, rows.relation(), step.id(), context))
+        : rows;
+  }
+
+  FrameRows substituteDrawInput(String id, FrameRows original, SqlNode node, QueryContext context) {
+    String prefix = DrawInputs.formatKeyPrefix(id);
+    if (state.entries().keySet().stream().anyMatch(key -> key.startsWith(prefix))) {
+      String key = drawInputs.formatKey(id, original, context);
+      if (isCached(key)) {
+        Relation stored = substituteRows(key, original.relation(), node, context);
+        if (Objects.requireNonNull(state.entries().get(key)).layout() != null) {
+          sourceReads.addStoredRows(stored.plan(), original.getPlan());
+        }
+        return new FrameRows(stored);
+      }
+    }
+    drawInputs.addCandidate(id, original);
+    return original;
+  }
+
   /** Returns {@code original} itself unless the relation with {@code key} is stored. */
-  public Relation substituteRows(
+  Relation substituteRows(
       @Nullable String key, Relation original, SqlNode node, QueryContext context) {
     if (key == null || !isCached(key)) {
       return original;
@@ -130,22 +179,47 @@ public final class CachedRelations {
     return readTable(entry.location(), entry.layout(), List.of(), node, context);
   }
 
-  public CacheUsage describeUsage(@Nullable Relation result, QueryContext context) {
+  /** {@code outputs} supplies the plans of the script's outputs. */
+  public CacheUsage describeUsage(
+      @Nullable Relation result, Supplier<List<LogicalNode>> outputs, QueryContext context) {
     Set<String> resultSources = result == null ? Set.of() : listSources(List.of(result.plan()));
-    if (unstored.isEmpty()) {
+    // The job of a cache runs only the draws of its own relation.
+    DrawInputs.Candidate input =
+        drawInputs.findNext(
+            unstored.isEmpty() ? outputs : () -> List.of(unstored.getFirst().rows().plan()));
+    Unstored next =
+        input != null
+            ? new Unstored(
+                drawInputs.formatKey(input.id(), input.rows(), context), input.rows().relation())
+            : unstored.stream().findFirst().orElse(null);
+    if (next == null) {
       return new CacheUsage(null, names, resultSources);
     }
-    Unstored first = unstored.getFirst();
+    CacheState.Entry entry = state.entries().get(next.key());
+    boolean isOptional = entry == null || entry.isOptional();
+    LogicalNode plan = next.rows().plan();
+    List<String> versions =
+        isOptional
+                && RepeatableRows.findOrigin(plan, null) == null
+                && !next.key().startsWith(CacheUsage.DRAW_INPUT_PREFIX)
+            ? List.copyOf(drawInputs.listVersions(plan))
+            : null;
     return new CacheUsage(
         new CacheUsage.Missing(
-            first.key(),
-            CacheTables.describeLayout(
-                first.rows(),
-                Objects.requireNonNull(state.entries().get(first.key())).isOptional(),
-                context),
-            listSources(List.of(first.rows().plan()))),
+            next.key(),
+            CacheTables.describeLayout(next.rows(), isOptional, versions, context),
+            listSources(List.of(plan))),
         names,
         resultSources);
+  }
+
+  /** Returns outputs that only scan the tables from which {@code writes} have stored rows. */
+  public List<QueryOutput> createSourceReads(List<QueryOutput> writes) {
+    return Lists.map(
+        sourceReads.listReads(Lists.map(writes, QueryOutput::plan)),
+        plan ->
+            new QueryOutput(
+                plan, List.of(), new StageOutput.Discard(), writes.getFirst().commitGroup()));
   }
 
   /** Returns the write that replaces the script's outputs, if the job is to store a relation. */
@@ -176,6 +250,9 @@ public final class CachedRelations {
     for (LogicalNode plan : Plans.listNodes(stored.plan())) {
       if (plan instanceof LogicalNode.Scan scan) {
         originalsByTable.putIfAbsent(scan.table(), originals);
+        if (layout.sourceVersions() != null) {
+          drawInputs.addCache(scan.name(), layout.sourceVersions());
+        }
       }
     }
     return stored;
@@ -193,6 +270,9 @@ public final class CachedRelations {
         } else {
           sources.add(CacheUsage.TABLE_PREFIX + scan.name());
           sources.addAll(scan.table().listLocations());
+          scan.columns().stream()
+              .flatMap(column -> readerKeysByColumn.get(column).stream())
+              .forEach(key -> sources.add(CacheUsage.READER_PREFIX + key));
         }
       }
     }

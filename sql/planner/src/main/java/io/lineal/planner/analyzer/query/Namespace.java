@@ -228,13 +228,11 @@ public final class Namespace {
       if (reader != null) {
         reader.viewKeys.add(getKey(givenName));
       }
-      return replaced != null
-          ? views.readView(replaced, context)
-          : caches.substituteRows(
-              CacheUsage.VIEW_PREFIX + getKey(givenName),
-              views.readView(Objects.requireNonNull(views.findTemporaryView(givenName)), context),
-              givenName,
-              context);
+      String key = CacheUsage.VIEW_PREFIX + getKey(givenName);
+      View view =
+          replaced != null ? replaced : Objects.requireNonNull(views.findTemporaryView(givenName));
+      Relation rows = substituteDrawInput(key, views.readView(view, context), givenName, context);
+      return replaced != null ? rows : caches.substituteRows(key, rows, givenName, context);
     }
     if (reader != null) {
       reader.tableKeys.add(getKey(givenName));
@@ -272,7 +270,16 @@ public final class Namespace {
       throw NameResolver.createTableNotFoundError(name);
     }
     names.getMetastore().getViews().recordRead(String.join(".", name.names));
-    return views.readPersistentView(name, definition, context);
+    return substituteDrawInput(
+        CacheUsage.TABLE_PREFIX + getKey(name),
+        views.readPersistentView(name, definition, context),
+        name,
+        context);
+  }
+
+  private Relation substituteDrawInput(
+      String id, Relation rows, SqlNode node, QueryContext context) {
+    return caches.substituteDrawInput(id, new FrameRows(rows), node, context).relation();
   }
 
   /** Returns the table's content at this point of the script, or null if it does not exist. */

@@ -81,7 +81,8 @@ public final class PythonCalls {
           site.node(),
           "The Python function '%s' cannot be called in this form".formatted(function.name()));
     }
-    return createCall(function, arguments, site.node(), analyzer);
+    return createCall(
+        function, !call.name().equals(PythonFunction.CALL_NAME), arguments, site.node(), analyzer);
   }
 
   /**
@@ -113,6 +114,7 @@ public final class PythonCalls {
 
   public static Expression createCall(
       PythonFunction function,
+      boolean isRegistered,
       List<Expression> arguments,
       SqlNode node,
       ExpressionAnalyzer analyzer) {
@@ -127,10 +129,14 @@ public final class PythonCalls {
           node,
           "The Python function '%s' does not belong to this session".formatted(function.name()));
     }
-    return analyzer.createCall(
-        node,
-        PythonFunction.CALL_NAME,
-        Lists.concat(
-            List.of(function.withModuleUris(session.listModuleUris()).createLiteral()), arguments));
+    Expression call =
+        analyzer.createCall(
+            node,
+            PythonFunction.CALL_NAME,
+            Lists.concat(
+                List.of(function.withModuleUris(session.listModuleUris()).createLiteral()),
+                arguments));
+    analyzer.context().namespace().getCaches().drawInputs.addCall(function, isRegistered, call);
+    return call;
   }
 }

@@ -237,6 +237,11 @@ public final class ScriptViews {
           new ResolvedView(new SharedRelation(key, view.analyzeQuery(context)), dependencies);
       dependenciesOfOpenViews.remove(view);
       resolvedViews.put(view, resolved);
+      context
+          .namespace()
+          .getCaches()
+          .drawInputs
+          .addView(resolved.relation().source(), view.getText());
     }
     return resolved;
   }

@@ -175,6 +175,10 @@ final class View {
         : null;
   }
 
+  String getText() {
+    return text;
+  }
+
   /** Returns false while CREATE VIEW analyzes the query, which must then find a temporary view. */
   boolean isStored() {
     return isPersistent && !isInScript;

@@ -204,7 +204,10 @@ public final class ScriptAnalyzer {
   }
 
   public CacheUsage describeCacheUsage() {
-    return context.namespace().getCaches().describeUsage(resultRows, context);
+    return context
+        .namespace()
+        .getCaches()
+        .describeUsage(resultRows, () -> Lists.map(createOutputs(), QueryOutput::plan), context);
   }
 
   /** Returns the rows of the script's SHOW or DESCRIBE. */
@@ -228,7 +231,15 @@ public final class ScriptAnalyzer {
     List<QueryOutput> writeOutputs =
         Lists.concat(writes.createOutputs(), compactions.createOutputs(writes::addRefReads));
     List<QueryOutput> outputs =
-        Stream.of(caches.getOutputs(), tables.addAlterations(writeOutputs), exportOutputs, results)
+        Stream.of(
+                caches.getOutputs(),
+                context
+                    .namespace()
+                    .getCaches()
+                    .createSourceReads(Lists.concat(writeOutputs, exportOutputs)),
+                tables.addAlterations(writeOutputs),
+                exportOutputs,
+                results)
             .flatMap(List::stream)
             .sorted(Comparator.comparingInt(QueryOutput::commitGroup))
             .toList();
