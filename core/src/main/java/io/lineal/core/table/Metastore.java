@@ -36,6 +36,9 @@ public interface Metastore {
     /** Throws if a name in a view with that default catalog denotes a table of another catalog. */
     void checkViewCatalog(List<String> parts, @Nullable String defaultCatalog);
 
+    /** Returns {@code levels}, and the other namespace whose tables and views it also names. */
+    List<List<String>> listAliases(List<String> levels);
+
     /** Removes the catalog's name, and returns the levels in the catalog's letter case. */
     List<String> resolveNamespace(List<String> parts);
 

@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import java.util.function.Predicate;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -197,6 +198,26 @@ class CommitFaultTest {
                   case "putIfAbsent" ->
                       (boolean) method.invoke(store, arguments)
                           || computeServerIndex(arguments[0]) == faultyServerIndex;
+                  default -> method.invoke(store, arguments);
+                });
+    TestWarehouse warehouse = new TestWarehouse(shardedStore, "s3://bucket");
+
+    assertThatThrownBy(() -> warehouse.commitRow(CREATE, "job", 1))
+        .hasMessageContaining("ignores put-if-absent");
+  }
+
+  @Test
+  void commitIsRefusedIfOnlyTheServerOfItsDecisionIgnoresPutIfAbsent() {
+    Store store = new MemoryStore();
+    Predicate<Object> isFaulty = uri -> uri.toString().matches(".*/(decision.json|probe-1)");
+    Store shardedStore =
+        createProxy(
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "locateObject" ->
+                      ObjectLocation.createForShard(isFaulty.test(arguments[0]) ? 1 : 0, 2);
+                  case "putIfAbsent" ->
+                      (boolean) method.invoke(store, arguments) || isFaulty.test(arguments[0]);
                   default -> method.invoke(store, arguments);
                 });
     TestWarehouse warehouse = new TestWarehouse(shardedStore, "s3://bucket");

@@ -1,5 +1,7 @@
 package io.lineal.transaction;
 
+import java.util.stream.Stream;
+import io.lineal.storage.ObjectPlacement;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.ConditionalWrites;
@@ -107,6 +109,7 @@ public final class TransactionDirectory {
       if ((record == null || !record.hasSeveralTables())
           && (findDecision() != Decision.COMMIT
               || claimHandover(Handover.WITHDRAWN) == Handover.WITHDRAWN)) {
+        listProbeUris().forEach(probeUri -> store.deleteObjects(List.of(probeUri)));
         for (String name : List.of("record", "decision", "handover", "outcome")) {
           store.deleteObjects(List.of(getObjectUri(name)));
         }
@@ -154,11 +157,27 @@ public final class TransactionDirectory {
    */
   TransactionRecord claimRecord(TransactionRecord record) {
     byte[] content = TransactionCodec.encodeValue(record);
-    if (!store.putIfAbsent(getObjectUri("record"), content)) {
-      return readClaimedObject("record", TransactionRecord.class);
+    boolean isNew = store.putIfAbsent(getObjectUri("record"), content);
+    if (isNew) {
+      ConditionalWrites.verifyRefusal(store, getObjectUri("record"), content);
     }
-    ConditionalWrites.verifyRefusal(store, getObjectUri("record"), content);
-    return record;
+    for (String probeUri : listProbeUris()) {
+      if (store.putIfAbsent(probeUri, new byte[0])) {
+        ConditionalWrites.verifyRefusal(store, probeUri, new byte[0]);
+      }
+    }
+    return isNew ? record : readClaimedObject("record", TransactionRecord.class);
+  }
+
+  /** A sharded bucket can store the later claims on other servers than the record. */
+  private List<String> listProbeUris() {
+    int recordIndex = store.locateObject(getObjectUri("record")).getServerIndex();
+    return Stream.of("start", "decision", "handover", "outcome")
+        .map(name -> store.locateObject(getObjectUri(name)).getServerIndex())
+        .filter(index -> index != recordIndex)
+        .distinct()
+        .map(index -> ObjectPlacement.selectUri(store, index, uri + "/probe", ""))
+        .toList();
   }
 
   void deleteRecord() {

@@ -62,6 +62,11 @@ public interface CatalogClient {
     return parts;
   }
 
+  /** Returns the existing namespace in which {@link #resolveAlias} also looks, or null. */
+  default @Nullable List<String> findNamespaceAlias(List<String> levels) {
+    return null;
+  }
+
   /**
    * Returns the address of a table or namespace that has the name of the new table at {@code
    * address} in another letter case, or of a table with the name of one of its namespaces.

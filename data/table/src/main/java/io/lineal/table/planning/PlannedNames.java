@@ -171,6 +171,13 @@ final class PlannedNames implements Metastore.Names {
   }
 
   @Override
+  public List<List<String>> listAliases(List<String> levels) {
+    CatalogClient warehouse = resolver.findWarehouse();
+    List<String> alias = warehouse == null ? null : warehouse.findNamespaceAlias(levels);
+    return alias == null ? List.of(levels) : List.of(levels, alias);
+  }
+
+  @Override
   public List<String> qualifyName(String name) {
     return newIdentifiers.getOrDefault(name, getFirstIdentifier(name));
   }

@@ -81,6 +81,20 @@ class DefaultNamespaceTest extends CatalogFixture {
         .containsExactly("1", "2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "spark_catalog"})
+  void eachSpellingListsAllTablesAndViews(String spelling) {
+    runJob(
+        """
+        CREATE TABLE spark_catalog.$N_t (a INT); CREATE TABLE default.$N_u (a INT);
+        CREATE VIEW spark_catalog.$N_v AS SELECT 1 a; CREATE VIEW default.$N_w AS SELECT 1 a""");
+    String suffix = " IN %s LIKE '$N_*'".formatted(spelling);
+
+    assertThat(readRows("SHOW TABLES" + suffix)).hasSize(2);
+    assertThat(readRows("SHOW VIEWS" + suffix)).hasSize(2);
+    assertThat(readRows("SHOW TABLE EXTENDED" + suffix)).hasSize(4).noneMatch(row -> row.contains("Error"));
+  }
+
   @Test
   void twoExistingTablesKeepTheirNames() {
     runJob("CREATE TABLE spark_catalog.$N_t AS SELECT 1 a");

@@ -30,12 +30,15 @@ final class DefaultNamespace {
 
   /** Returns the other spelling of {@code parts}, or null if it is in another namespace. */
   static @Nullable List<String> findAlias(List<String> parts) {
-    if (parts.size() == 1) {
-      return List.of(NAME, parts.getFirst());
+    List<String> levels = findNamespaceAlias(parts.subList(0, parts.size() - 1));
+    return levels == null ? null : Stream.concat(levels.stream(), Stream.of(parts.getLast())).toList();
+  }
+
+  static @Nullable List<String> findNamespaceAlias(List<String> levels) {
+    if (levels.isEmpty()) {
+      return List.of(NAME);
     }
-    return parts.size() == 2 && parts.getFirst().equalsIgnoreCase(NAME)
-        ? List.of(parts.getLast())
-        : null;
+    return levels.size() == 1 && levels.getFirst().equalsIgnoreCase(NAME) ? List.of() : null;
   }
 
   List<String> resolveAlias(List<String> parts) {

@@ -104,6 +104,12 @@ public final class DirectoryCatalogClient implements CatalogClient {
   }
 
   @Override
+  public @Nullable List<String> findNamespaceAlias(List<String> levels) {
+    List<String> alias = DefaultNamespace.findNamespaceAlias(levels);
+    return alias == null ? null : streamNamespaces(alias).findFirst().map(namespace -> List.of(namespace.levels())).orElse(null);
+  }
+
+  @Override
   public @Nullable String findClashingTable(String name, String address, boolean includesPending) {
     return names.findClashingTable(name, address, includesPending);
   }
@@ -351,13 +357,17 @@ public final class DirectoryCatalogClient implements CatalogClient {
 
   /** Sends no request of its own if the warehouse lacks the namespace of {@code parts}. */
   private boolean hasRelation(List<String> parts) {
-    return names.listSpellings(parts.subList(0, parts.size() - 1)).stream()
-        .map(CatalogNames::createNamespace)
-        .filter(
-            namespace -> namespace.isEmpty() || classifyDirectory(namespace) == EntryKind.NAMESPACE)
+    return streamNamespaces(parts.subList(0, parts.size() - 1))
         .anyMatch(
             namespace ->
                 hasChildTable(namespace, parts.getLast()) || hasView(namespace, parts.getLast()));
+  }
+
+  private Stream<Namespace> streamNamespaces(List<String> levels) {
+    return names.listSpellings(levels).stream()
+        .map(CatalogNames::createNamespace)
+        .filter(
+            namespace -> namespace.isEmpty() || classifyDirectory(namespace) == EntryKind.NAMESPACE);
   }
 
   private boolean hasChildTable(Namespace parent, String name) {

@@ -1,5 +1,6 @@
 package io.lineal.planner.analyzer.statement;
 
+import java.util.function.Function;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.table.ColumnDescription;
@@ -134,14 +135,14 @@ record InspectionHandler(QueryContext context, NameResolver names) {
   private ResultRows showTables(Inspection.Tables show) {
     List<String> levels = resolveNamespace(show.namespace());
     Metastore metastore = names.getMetastore();
-    Set<String> tableNames = new TreeSet<>(metastore.getTables().listTables(levels));
+    Set<String> tableNames = listRelations(levels, metastore.getTables()::listTables);
     if (!show.isExtended()) {
       ResultRows result = new ResultRows("namespace", "tableName", "isTemporary");
       filterNames(tableNames, show.pattern())
           .forEach(name -> result.addRow(SqlText.formatName(levels), name, false));
       return result;
     }
-    tableNames.addAll(metastore.getViews().listViews(levels));
+    tableNames.addAll(listRelations(levels, metastore.getViews()::listViews));
     ResultRows result = new ResultRows("namespace", "tableName", "isTemporary", "information");
     for (String name : filterNames(tableNames, show.pattern())) {
       SqlIdentifier identifier =
@@ -157,6 +158,16 @@ record InspectionHandler(QueryContext context, NameResolver names) {
           formatInformation(identifier));
     }
     return result;
+  }
+
+  /** dbt would replace a table that a name leads to, but that its namespace does not list. */
+  private Set<String> listRelations(
+      List<String> levels, Function<List<String>, List<String>> lister) {
+    Set<String> relationNames = new TreeSet<>();
+    for (List<String> alias : names.getMetastore().getNames().listAliases(levels)) {
+      relationNames.addAll(lister.apply(alias));
+    }
+    return relationNames;
   }
 
   /** One table with an unsupported column type must not hide the others. */
@@ -175,7 +186,7 @@ record InspectionHandler(QueryContext context, NameResolver names) {
   private ResultRows showViews(Inspection.Views show) {
     List<String> levels = resolveNamespace(show.namespace());
     ResultRows result = new ResultRows("namespace", "viewName", "isTemporary");
-    filterNames(names.getMetastore().getViews().listViews(levels), show.pattern())
+    filterNames(listRelations(levels, names.getMetastore().getViews()::listViews), show.pattern())
         .forEach(name -> result.addRow(SqlText.formatName(levels), name, false));
     filterNames(context.namespace().getViews().describeViews().keySet(), show.pattern())
         .forEach(name -> result.addRow("", name, true));
