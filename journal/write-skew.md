@@ -57,6 +57,7 @@ These costs are counted from the code. A job that reads nothing, or only its tar
 
 - A job that may not write into an input is not found as an observer of it. A cycle is also missed if the job cannot read one of its tables, or if an inaccessible view's writer has read none of its targets.
 - A job that only reads the pending job's target is not found as an observer of a table that Lineal has never written. A version 1 table has no sequence numbers, and a view version that another engine has reused counts as the older one.
+- A swap of names by a script without reads has no announcement, so the readers of the new table are not found. Following the name would mistake earlier readers for observers if two tables alternate.
 - The first export below a wildcard, beside no scanned export, is missed. Finding it would repeat every listing at the commit.
 - A DataFrame keeps its listing, but counts as a reader of the exports at its action. A matched sibling is pinned after the listing, so an append between the two counts as observed.
 - A long job in a true cycle with a frequent pipeline fails each time. Snapshot isolation on its input accepts that cycle.

@@ -218,6 +218,27 @@ class DependencyCycleTest {
     }
   }
 
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "While a job runs, a script that reads no table or file replaces its input by `RENAME TO`. A third job reads the new table and the first job's target",
+      effect =
+          "All commit, although no serial order gives their result (write skew). Spark checks no such cycle")
+  @ExpectedToFail(
+      value = "Nothing leads from the dropped table to the one that has its name",
+      withExceptions = AssertionError.class)
+  void observedSwapWithoutAnInputClosesACycle() throws Exception {
+    try (TransactionFixture fixture = new TransactionFixture(directory, CatalogKind.REST)) {
+      String others =
+          "CREATE TABLE c AS SELECT 9L id; DROP TABLE b; ALTER TABLE c RENAME TO b"
+              + "& CREATE TABLE d AS SELECT count(*) n FROM a, b";
+
+      assertThat(runAround(fixture, COPY_TO_A, () -> runScripts(fixture, others)))
+          .isEqualTo("COMMIT_CONFLICT");
+    }
+  }
+
   /** Only {@code $X/first} has an earlier export. */
   @ParameterizedTest
   @CsvSource(

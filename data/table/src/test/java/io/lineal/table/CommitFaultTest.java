@@ -1,5 +1,6 @@
 package io.lineal.table;
 
+import java.util.function.ToIntFunction;
 import java.util.function.Predicate;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
@@ -210,12 +211,18 @@ class CommitFaultTest {
   void commitIsRefusedIfOnlyTheServerOfItsDecisionIgnoresPutIfAbsent() {
     Store store = new MemoryStore();
     Predicate<Object> isFaulty = uri -> uri.toString().matches(".*/(decision.json|probe-1)");
+    // The placement of other objects must also find a name on each server.
+    ToIntFunction<Object> getServerIndex =
+        uri ->
+            uri.toString().contains("/_transaction-")
+                ? (isFaulty.test(uri) ? 1 : 0)
+                : uri.hashCode() & 1;
     Store shardedStore =
         createProxy(
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "locateObject" ->
-                      ObjectLocation.createForShard(isFaulty.test(arguments[0]) ? 1 : 0, 2);
+                      ObjectLocation.createForShard(getServerIndex.applyAsInt(arguments[0]), 2);
                   case "putIfAbsent" ->
                       (boolean) method.invoke(store, arguments) || isFaulty.test(arguments[0]);
                   default -> method.invoke(store, arguments);
