@@ -1,7 +1,5 @@
 package io.lineal.table;
 
-import java.util.function.ToIntFunction;
-import java.util.function.Predicate;
 import static io.lineal.core.table.TableTarget.WriteMode.APPEND;
 import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +29,9 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,15 +1,15 @@
 package io.lineal.transaction;
 
-import java.util.stream.Stream;
-import io.lineal.storage.ObjectPlacement;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.storage.ConditionalWrites;
+import io.lineal.storage.ObjectPlacement;
 import io.lineal.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

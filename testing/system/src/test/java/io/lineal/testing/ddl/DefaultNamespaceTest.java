@@ -92,7 +92,9 @@ class DefaultNamespaceTest extends CatalogFixture {
 
     assertThat(readRows("SHOW TABLES" + suffix)).hasSize(2);
     assertThat(readRows("SHOW VIEWS" + suffix)).hasSize(2);
-    assertThat(readRows("SHOW TABLE EXTENDED" + suffix)).hasSize(4).noneMatch(row -> row.contains("Error"));
+    assertThat(readRows("SHOW TABLE EXTENDED" + suffix))
+        .hasSize(4)
+        .noneMatch(row -> row.contains("Error"));
   }
 
   @Test

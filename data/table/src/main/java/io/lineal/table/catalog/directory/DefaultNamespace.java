@@ -31,7 +31,9 @@ final class DefaultNamespace {
   /** Returns the other spelling of {@code parts}, or null if it is in another namespace. */
   static @Nullable List<String> findAlias(List<String> parts) {
     List<String> levels = findNamespaceAlias(parts.subList(0, parts.size() - 1));
-    return levels == null ? null : Stream.concat(levels.stream(), Stream.of(parts.getLast())).toList();
+    return levels == null
+        ? null
+        : Stream.concat(levels.stream(), Stream.of(parts.getLast())).toList();
   }
 
   static @Nullable List<String> findNamespaceAlias(List<String> levels) {

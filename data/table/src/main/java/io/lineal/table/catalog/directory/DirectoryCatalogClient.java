@@ -106,7 +106,12 @@ public final class DirectoryCatalogClient implements CatalogClient {
   @Override
   public @Nullable List<String> findNamespaceAlias(List<String> levels) {
     List<String> alias = DefaultNamespace.findNamespaceAlias(levels);
-    return alias == null ? null : streamNamespaces(alias).findFirst().map(namespace -> List.of(namespace.levels())).orElse(null);
+    return alias == null
+        ? null
+        : streamNamespaces(alias)
+            .findFirst()
+            .map(namespace -> List.of(namespace.levels()))
+            .orElse(null);
   }
 
   @Override
@@ -367,7 +372,8 @@ public final class DirectoryCatalogClient implements CatalogClient {
     return names.listSpellings(levels).stream()
         .map(CatalogNames::createNamespace)
         .filter(
-            namespace -> namespace.isEmpty() || classifyDirectory(namespace) == EntryKind.NAMESPACE);
+            namespace ->
+                namespace.isEmpty() || classifyDirectory(namespace) == EntryKind.NAMESPACE);
   }
 
   private boolean hasChildTable(Namespace parent, String name) {
