@@ -3,6 +3,7 @@ package io.lineal.planner.deferral;
 import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.deferral.RowFlow.Carried;
+import io.lineal.planner.deferral.RowFlow.Independent;
 import io.lineal.planner.deferral.RowFlow.Reduced;
 import io.lineal.planner.deferral.RowFlow.Step;
 import io.lineal.planner.logical.ActiveRowCriteria.Match;
@@ -107,8 +108,8 @@ final class FlowAnalysis {
 
   /** Returns null if {@code node} needs the inactive rows themselves, as a window does. */
   @Nullable RowFlow findFlow(LogicalNode node, List<RowFlow> inputs) {
-    if (inputs.stream().allMatch(RowFlow.INDEPENDENT::equals)) {
-      return RowFlow.INDEPENDENT;
+    if (inputs.stream().allMatch(Independent.INSTANCE::equals)) {
+      return Independent.INSTANCE;
     }
     RowFlow input = inputs.getFirst();
     return switch (node) {
@@ -231,7 +232,7 @@ final class FlowAnalysis {
     if (!keys.stream().allMatch(key -> isTotalKey(key.left(), carried))) {
       return null;
     }
-    boolean isIndependent = other.equals(RowFlow.INDEPENDENT);
+    boolean isIndependent = other.equals(Independent.INSTANCE);
     JoinedInput input = new JoinedInput(join, inputIndex, createMatch(join, keys, carried));
     boolean canMatch =
         !input.match().keys().isEmpty() && keys.stream().anyMatch(key -> isNullKey(key, carried));

@@ -5,6 +5,8 @@ import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.deferral.FlowAnalysis.JoinedInput;
 import io.lineal.planner.deferral.Placement.Kind;
 import io.lineal.planner.deferral.RowFlow.Carried;
+import io.lineal.planner.deferral.RowFlow.Independent;
+import io.lineal.planner.deferral.RowFlow.Reduced;
 import io.lineal.planner.deferral.RowFlow.Step;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;
@@ -216,7 +218,7 @@ final class Propagation {
         hasLookup,
         restoresRows,
         new Properties(
-            restoresRows ? RowFlow.RESTORED : below.flow(),
+            restoresRows ? Reduced.RESTORED : below.flow(),
             endsTrace(node) ? null : hasLookup ? trace.passLookup(restoresRows) : trace));
   }
 
@@ -225,19 +227,19 @@ final class Propagation {
       boolean isActive = !isDenseRead(node);
       List<ColumnReference> columns = node.getColumns();
       return new Properties(
-          isActive ? flows.createSourceFlow() : RowFlow.INDEPENDENT,
+          isActive ? flows.createSourceFlow() : Independent.INSTANCE,
           Trace.createForRead(
               columns, node instanceof SharedRead read ? read.sourceColumns() : columns, isActive));
     }
     List<Properties> inputs = Lists.map(ColumnNeeds.listProducers(node), this::visitNode);
     if (hasConflict) {
-      return new Properties(RowFlow.INDEPENDENT, null);
+      return new Properties(Independent.INSTANCE, null);
     }
     RowFlow flow = flows.findFlow(node, Lists.map(inputs, Properties::flow));
     Trace trace = deriveTrace(node, inputs, flow instanceof Carried);
     if (flow == null || (flow instanceof Carried && (trace == null || !trace.isActive()))) {
       resolveConflict(node, inputs);
-      return new Properties(RowFlow.INDEPENDENT, null);
+      return new Properties(Independent.INSTANCE, null);
     }
     return new Properties(flow, trace);
   }

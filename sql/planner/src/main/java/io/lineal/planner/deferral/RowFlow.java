@@ -14,13 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What the output of an operator has of the inactive rows of a sparse source. */
 sealed interface RowFlow {
-  RowFlow INDEPENDENT = new Independent();
-
-  /** The flow after a lookup that restores the inactive rows. */
-  RowFlow RESTORED = new Reduced(Map.of());
-
   /** The operator does not depend on which rows are active. */
-  record Independent() implements RowFlow {}
+  enum Independent implements RowFlow {
+    INSTANCE
+  }
 
   /**
    * A default row stands for each of those rows, to which a lookup must still apply {@code steps}.
@@ -52,7 +49,10 @@ sealed interface RowFlow {
    *
    * @param sources the columns that are NULL or have a source column of one active row per row
    */
-  record Reduced(Map<ColumnReference, ColumnReference> sources) implements RowFlow {}
+  record Reduced(Map<ColumnReference, ColumnReference> sources) implements RowFlow {
+    /** The flow after a lookup that restores the inactive rows. */
+    static final Reduced RESTORED = new Reduced(Map.of());
+  }
 
   /**
    * An operator that the default row passes unchanged, and that the lookup repeats for the inactive
