@@ -333,9 +333,9 @@ final class Propagation {
   private static boolean canFollowLookup(LogicalNode node, Carried flow) {
     return node instanceof Project || node instanceof Filter
         ? !Plans.hasVolatileCall(node)
-        : node instanceof Join
+        : (node instanceof Join
             && !flow.steps().isEmpty()
-            && flow.steps().getLast().node().equals(node);
+            && flow.steps().getLast().node().equals(node));
   }
 
   /** A step that can fail must be repeated for all inactive rows before anything is committed. */
