@@ -331,7 +331,7 @@ final class Propagation {
 
   /** A draw stays below the lookup, where its stage has few rows. */
   private static boolean canFollowLookup(LogicalNode node, Carried flow) {
-    return node instanceof Project || node instanceof Filter
+    return (node instanceof Project || node instanceof Filter)
         ? !Plans.hasVolatileCall(node)
         : (node instanceof Join
             && !flow.steps().isEmpty()
