@@ -8,6 +8,7 @@ import io.lineal.fixtures.MinioServer;
 import io.lineal.fixtures.RestCatalogServer;
 import io.lineal.storage.Uris;
 import io.lineal.storage.file.Directories;
+import io.lineal.testsupport.KnownIssue;
 import io.lineal.testsupport.Slow;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rename stands for the unmount of the state directory, which no process knows as a mount. */
 class VanishedStateTest {
@@ -124,6 +126,25 @@ class VanishedStateTest {
     }
   }
 
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.WRONG_RESULT,
+      trigger =
+          "A job [has no counter](operations.md#mismatches), as in a REST catalog without its default namespace, and `--state` vanishes, or another tool than `lineal restore` restores only it or only the catalog",
+      effect =
+          "No mismatch is shown, so a key can run again or report a lost change, and a cancelled job can run. Create the namespace, or name one with `?namespace=`")
+  @ExpectedToFail(
+      value = "The catalog has no namespace for the counter",
+      withExceptions = AssertionError.class)
+  void keyOfACatalogWithoutADefaultNamespaceIsRefused() throws Exception {
+    try (RestCatalogServer catalog = createCatalog()) {
+      JobRequest request =
+          runKeyAndLoseState(catalog.getUrl(), "CREATE NAMESPACE n", "DROP NAMESPACE n");
+
+      BackupFixture.assertKeyWaits(() -> fixture.getService().submitJob(request));
+    }
+  }
+
   @Slow
   @ParameterizedTest
   @ValueSource(
@@ -157,6 +178,11 @@ class VanishedStateTest {
   private JobRequest runKeyAndLoseState(RestCatalogServer catalog, String sql, String laterSql)
       throws Exception {
     String warehouse = catalog.getUrl() + "?namespace=" + RestCatalogServer.NAMESPACE;
+    return runKeyAndLoseState(warehouse, sql, laterSql);
+  }
+
+  private JobRequest runKeyAndLoseState(String warehouse, String sql, String laterSql)
+      throws Exception {
     JobRequest request = new JobRequest(sql, Map.of(), warehouse).withSubmissionKey("rest");
     fixture.waitForSuccess(fixture.getService().submitJob(request));
     fixture.waitForSuccess(
