@@ -3,7 +3,7 @@ package io.lineal.benchmarks.kernels;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.Functions;

@@ -10,8 +10,8 @@ import static io.lineal.benchmarks.kernels.ClickPages.URL;
 import static io.lineal.benchmarks.kernels.ClickPages.VISITOR_ID;
 
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.AggregateCall;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;

@@ -4,7 +4,7 @@ import io.lineal.core.codec.PageCodec;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.functions.ScalarEvaluator;

@@ -1,7 +1,7 @@
 package io.lineal.core.column;
 
 import io.lineal.core.Heap;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;

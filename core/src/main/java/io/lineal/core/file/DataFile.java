@@ -1,7 +1,7 @@
 package io.lineal.core.file;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

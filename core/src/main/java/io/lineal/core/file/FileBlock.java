@@ -2,7 +2,7 @@ package io.lineal.core.file;
 
 import io.lineal.core.codec.ByteReader;
 import io.lineal.core.codec.ByteWriter;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

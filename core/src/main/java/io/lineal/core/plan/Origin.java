@@ -1,5 +1,6 @@
 package io.lineal.core.plan;
 
+import io.lineal.core.expression.SourcePosition;
 import java.util.List;
 
 /**

@@ -1,5 +1,6 @@
 package io.lineal.core.plan;
 
+import io.lineal.core.expression.Expression;
 import java.util.List;
 
 /** How a stage assigns its output rows to partitions. */

@@ -1,5 +1,6 @@
 package io.lineal.core.plan;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import java.util.List;

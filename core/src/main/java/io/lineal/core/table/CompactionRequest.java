@@ -1,6 +1,6 @@
 package io.lineal.core.table;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

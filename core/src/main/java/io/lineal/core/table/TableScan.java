@@ -1,12 +1,12 @@
 package io.lineal.core.table;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.CsvLayout;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
 import io.lineal.core.file.ScanDeletes;
 import io.lineal.core.file.SplitSource;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.util.HashMap;
@@ -336,13 +336,15 @@ public record TableScan(
             option -> {
               String key = option.getKey();
               // The epoch of the directory stands for its partitions, so they get no announcement.
-              boolean isPartition = key.startsWith(ExportOptions.PARTITION_PREFIX);
-              if (!(isPartition || key.startsWith(ExportOptions.NUMBER_PREFIX))
-                  || option.getValue().equals(ExportOptions.PRUNED)) {
+              boolean isPartition = key.startsWith(ExportScanOptions.PARTITION_PREFIX);
+              if (!(isPartition || key.startsWith(ExportScanOptions.NUMBER_PREFIX))
+                  || option.getValue().equals(ExportScanOptions.PRUNED)) {
                 return Stream.empty();
               }
               String prefix =
-                  isPartition ? ExportOptions.PARTITION_PREFIX : ExportOptions.NUMBER_PREFIX;
+                  isPartition
+                      ? ExportScanOptions.PARTITION_PREFIX
+                      : ExportScanOptions.NUMBER_PREFIX;
               long number = Long.parseLong(option.getValue());
               return Stream.of(
                   plain.describeExportRead(
@@ -358,10 +360,10 @@ public record TableScan(
         .withVersion(null, publishedNumber, isAnnounced ? List.of() : null);
   }
 
-  /** Returns this scan without its {@link ExportOptions}, which do not affect its rows. */
+  /** Returns this scan without its {@link ExportScanOptions}, which do not affect its rows. */
   public TableScan removeExportOptions() {
     Map<String, String> newOptions = new TreeMap<>(options);
-    newOptions.keySet().removeIf(key -> key.startsWith(ExportOptions.COMMON_PREFIX));
+    newOptions.keySet().removeIf(key -> key.startsWith(ExportScanOptions.COMMON_PREFIX));
     return withOptions(newOptions);
   }
 

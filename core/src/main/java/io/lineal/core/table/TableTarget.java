@@ -1,7 +1,7 @@
 package io.lineal.core.table;
 
 import io.lineal.core.Migration;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.Field;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.lineal.core.task;
 
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import java.io.IOException;

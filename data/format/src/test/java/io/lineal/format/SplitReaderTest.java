@@ -2,13 +2,13 @@ package io.lineal.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.DeleteFile;
 import io.lineal.core.file.DeleteGroup;
 import io.lineal.core.file.FileDeletes;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
 import io.lineal.core.file.SplitManifest;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.format.splits.ManifestFormat;
 import io.lineal.format.splits.SplitCursor;

@@ -12,10 +12,10 @@ import static io.lineal.table.TestWarehouse.createComparison;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.file.DataFile;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
-import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputFiles;

@@ -5,8 +5,8 @@ import static io.lineal.core.table.TableTarget.WriteMode.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.DataFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.CompactionRequest;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.Metastore;

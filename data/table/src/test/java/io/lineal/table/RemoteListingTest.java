@@ -3,8 +3,8 @@ package io.lineal.table;
 import static io.lineal.table.TestWarehouse.createComparison;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.InputFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.type.DataType;

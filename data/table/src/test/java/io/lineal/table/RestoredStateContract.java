@@ -9,8 +9,8 @@ import static io.lineal.table.maintenance.JobCleaner.LogState.UNINTERRUPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.error.ErrorCode;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.file.DataFile;
-import io.lineal.core.plan.Expression.Literal;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableTarget;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.DataFile;
 import io.lineal.core.file.ExportFormat;
 import io.lineal.core.file.FileFormat;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.DataFileName;
 import io.lineal.core.table.JobLayout;

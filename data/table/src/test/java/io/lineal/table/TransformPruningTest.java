@@ -2,8 +2,8 @@ package io.lineal.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.InputFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.TableTarget.WriteMode;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;

@@ -1,6 +1,6 @@
 package io.lineal.execution;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.output.PrefixClustering;

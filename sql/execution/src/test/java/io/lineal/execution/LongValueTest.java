@@ -6,7 +6,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.CallId;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.CallId;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
 import io.lineal.execution.support.RandomRows;
 import io.lineal.execution.support.Reference;

@@ -3,7 +3,7 @@ package io.lineal.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.SortKey;
 import io.lineal.core.type.DataType;

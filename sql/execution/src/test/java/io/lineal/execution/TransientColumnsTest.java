@@ -2,7 +2,7 @@ package io.lineal.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;

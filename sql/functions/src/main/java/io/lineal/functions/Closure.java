@@ -1,9 +1,9 @@
 package io.lineal.functions;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Lambdas;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Lambdas;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

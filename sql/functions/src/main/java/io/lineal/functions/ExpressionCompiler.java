@@ -1,13 +1,13 @@
 package io.lineal.functions;
 
 import io.lineal.core.column.JavaValues;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
+import io.lineal.core.expression.Lambdas;
+import io.lineal.core.expression.ZonedCalls;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.plan.Lambdas;
-import io.lineal.core.plan.ZonedCalls;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.cast.Casts;
 import io.lineal.functions.cast.ColumnCasts;

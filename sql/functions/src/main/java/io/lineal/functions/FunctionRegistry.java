@@ -2,11 +2,11 @@ package io.lineal.functions;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Lambdas;
+import io.lineal.core.expression.ZonedCalls;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Lambdas;
 import io.lineal.core.plan.PythonFunction;
-import io.lineal.core.plan.ZonedCalls;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Accumulator;
 import io.lineal.functions.catalog.Binding;

@@ -1,7 +1,7 @@
 package io.lineal.functions;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Accumulator;
 import io.lineal.functions.catalog.EmptyResult;

@@ -21,7 +21,7 @@ import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.value.ColumnOperations;
 import java.util.Arrays;

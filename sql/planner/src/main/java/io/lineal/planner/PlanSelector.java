@@ -14,6 +14,7 @@ import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.optimizer.SharedPlanReduction;
 import io.lineal.planner.parser.SourceText;
+import io.lineal.planner.stage.PlanningContext;
 import io.lineal.planner.stage.StagePlanner;
 import io.lineal.planner.stage.StagePlanner.PlannedStages;
 import java.util.List;

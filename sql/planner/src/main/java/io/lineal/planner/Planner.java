@@ -31,6 +31,7 @@ import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
+import io.lineal.planner.stage.PlanningContext;
 import io.lineal.planner.statistics.Measurements;
 import io.lineal.planner.statistics.Pilot;
 import java.util.List;

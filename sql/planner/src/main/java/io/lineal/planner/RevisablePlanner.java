@@ -10,6 +10,7 @@ import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.QueryOutput;
 import io.lineal.planner.optimizer.Optimizer;
 import io.lineal.planner.parser.SourceText;
+import io.lineal.planner.stage.PlanningContext;
 import io.lineal.planner.stage.StagePlanner.PlannedStages;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.lineal.planner;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.functions.Functions;
@@ -12,6 +12,7 @@ import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.SessionState;
+import io.lineal.planner.stage.PlanningContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -8,6 +8,7 @@ import io.lineal.core.plan.Settings;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.functions.FunctionRegistry;
 import io.lineal.planner.parser.ScriptParser;
+import io.lineal.planner.stage.PlanningContext;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -14,6 +14,7 @@ import io.lineal.planner.parser.SourceText;
 import io.lineal.planner.parser.Statement;
 import io.lineal.planner.parser.Syntax;
 import io.lineal.planner.session.SessionState;
+import io.lineal.planner.stage.PlanningContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

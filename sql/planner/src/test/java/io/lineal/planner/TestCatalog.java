@@ -2,9 +2,9 @@ package io.lineal.planner;
 
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.file.InputFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.table.Catalog;
@@ -16,6 +16,7 @@ import io.lineal.core.table.TableVersion;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.functions.FunctionRegistry;
+import io.lineal.planner.stage.PlanningContext;
 import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -22,10 +22,6 @@ import org.junit.jupiter.api.Test;
 class PackageCycleTest {
   private static final String PACKAGE_PREFIX = "io.lineal.";
 
-  /** The dependencies that close the remaining cycles. Remove entries, and never add one. */
-  private static final List<String> TOLERATED_DEPENDENCIES =
-      List.of("core.plan -> core.table", "planner.stage -> planner");
-
   /** The value of an edge names one pair of classes that causes it. */
   private static final MutableValueGraph<String, String> PACKAGES =
       ValueGraphBuilder.directed().build();
@@ -42,25 +38,14 @@ class PackageCycleTest {
   }
 
   @Test
-  void onlyToleratedDependenciesCloseACycle() {
-    MutableValueGraph<String, String> graph = Graphs.copyOf(PACKAGES);
-    PACKAGES.edges().stream()
-        .filter(edge -> TOLERATED_DEPENDENCIES.contains(formatEdge(edge)))
-        .forEach(graph::removeEdge);
-
+  void noDependencyClosesACycle() {
+    assertThat(PACKAGES.edges()).isNotEmpty();
     assertThat(
-            streamCyclicEdges(graph)
-                .map(edge -> formatEdge(edge) + " (" + graph.edgeValue(edge).orElseThrow() + ")")
+            streamCyclicEdges(PACKAGES)
+                .map(edge -> formatEdge(edge) + " (" + PACKAGES.edgeValue(edge).orElseThrow() + ")")
                 .sorted())
         .as("Package dependencies in a cycle")
         .isEmpty();
-  }
-
-  @Test
-  void eachToleratedDependencyIsStillInACycle() {
-    assertThat(TOLERATED_DEPENDENCIES)
-        .as("Remove the extra entries from TOLERATED_DEPENDENCIES")
-        .isSubsetOf(streamCyclicEdges(PACKAGES).map(PackageCycleTest::formatEdge).toList());
   }
 
   private static void addDependency(Dependency dependency) {

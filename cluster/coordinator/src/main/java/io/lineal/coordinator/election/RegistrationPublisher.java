@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 public final class RegistrationPublisher implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(RegistrationPublisher.class.getName());
 
-  private final CoordinatorClock clock;
   private final Store store;
   private final String uri;
   private final LongFunction<CoordinatorRegistration> presenceFactory;
@@ -31,7 +30,6 @@ public final class RegistrationPublisher implements AutoCloseable {
       String uri,
       LongFunction<CoordinatorRegistration> presenceFactory,
       CoordinatorClock clock) {
-    this.clock = clock;
     schedule = new IdleSchedule(clock);
     this.store = store;
     this.uri = uri;

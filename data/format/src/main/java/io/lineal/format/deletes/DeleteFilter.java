@@ -2,12 +2,12 @@ package io.lineal.format.deletes;
 
 import io.lineal.core.column.ColumnViews;
 import io.lineal.core.column.Page;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.DeleteFile;
 import io.lineal.core.file.DeleteGroup;
 import io.lineal.core.file.FileDeletes;
 import io.lineal.core.file.InputFile;
 import io.lineal.core.file.ScanDeletes;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.TaskInput;
 import io.lineal.core.type.Field;

@@ -1,11 +1,11 @@
 package io.lineal.format.export;
 
 import io.lineal.core.column.Page;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.DataFile;
 import io.lineal.core.file.ExportFormat;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.file.FileOptions;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DataFileName;
 import io.lineal.core.table.TableTarget;
 import io.lineal.core.task.PageSink;

@@ -10,7 +10,7 @@ import io.lineal.core.column.Page;
 import io.lineal.core.column.ValueOrder;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.type.Field;

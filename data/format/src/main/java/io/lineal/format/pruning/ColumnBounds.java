@@ -1,6 +1,6 @@
 package io.lineal.format.pruning;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import org.jspecify.annotations.Nullable;
 
 /**

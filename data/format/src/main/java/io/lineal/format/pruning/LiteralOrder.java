@@ -2,7 +2,7 @@ package io.lineal.format.pruning;
 
 import io.lineal.core.column.FlatColumn;
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -1,6 +1,6 @@
 package io.lineal.format.scan;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.TableScan;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.lineal.format.schema;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.Catalog.ColumnStatistics;
 import io.lineal.core.type.DataType;
 import io.lineal.format.pruning.LiteralOrder;

@@ -3,8 +3,8 @@ package io.lineal.format.pruning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.type.DataType;
 import java.math.BigDecimal;
 import java.time.Instant;

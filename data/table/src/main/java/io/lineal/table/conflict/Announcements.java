@@ -1,7 +1,7 @@
 package io.lineal.table.conflict;
 
 import com.google.common.primitives.Longs;
-import io.lineal.core.table.ExportOptions;
+import io.lineal.core.table.ExportScanOptions;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableCommit;
 import io.lineal.core.table.TableScan;
@@ -131,8 +131,8 @@ public final class Announcements {
       scan.options()
           .forEach(
               (key, epoch) -> {
-                if (key.startsWith(ExportOptions.EPOCH_PREFIX) && !epoch.equals("0")) {
-                  String stagingUri = key.substring(ExportOptions.EPOCH_PREFIX.length());
+                if (key.startsWith(ExportScanOptions.EPOCH_PREFIX) && !epoch.equals("0")) {
+                  String stagingUri = key.substring(ExportScanOptions.EPOCH_PREFIX.length());
                   uris.add(
                       formatReaderDirectory(getEpochArchive(stagingUri), Long.parseLong(epoch)));
                 }

@@ -1,7 +1,7 @@
 package io.lineal.table.conflict;
 
 import com.google.common.base.Suppliers;
-import io.lineal.core.table.ExportOptions;
+import io.lineal.core.table.ExportScanOptions;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.table.TableTarget;
@@ -185,14 +185,14 @@ final class DependencyGraph {
               options.entrySet().stream()
                   .filter(
                       option ->
-                          option.getKey().startsWith(ExportOptions.EPOCH_PREFIX)
-                              || option.getKey().startsWith(ExportOptions.SIBLINGS_PREFIX))
+                          option.getKey().startsWith(ExportScanOptions.EPOCH_PREFIX)
+                              || option.getKey().startsWith(ExportScanOptions.SIBLINGS_PREFIX))
                   .toList(),
               _ -> scan.location(),
               option -> listStagingUris(searchLoader, option.getKey(), option.getValue()))) {
         uris.stream()
-            .filter(uri -> !options.containsKey(ExportOptions.NUMBER_PREFIX + uri))
-            .filter(uri -> !options.containsKey(ExportOptions.PARTITION_PREFIX + uri))
+            .filter(uri -> !options.containsKey(ExportScanOptions.NUMBER_PREFIX + uri))
+            .filter(uri -> !options.containsKey(ExportScanOptions.PARTITION_PREFIX + uri))
             .forEach(uri -> scans.add(scan.describeExportRead(uri, 0, false)));
       }
     }
@@ -202,7 +202,7 @@ final class DependencyGraph {
   private List<String> listStagingUris(NodeLoader searchLoader, String key, String value) {
     // Each run of a job has another epoch.
     return stagingUris.loadOnce(
-        key.startsWith(ExportOptions.EPOCH_PREFIX) ? key : key + value,
+        key.startsWith(ExportScanOptions.EPOCH_PREFIX) ? key : key + value,
         () ->
             searchLoader
                 .<List<String>>tryRead(

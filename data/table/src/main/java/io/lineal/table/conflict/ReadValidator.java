@@ -1,11 +1,11 @@
 package io.lineal.table.conflict;
 
 import com.google.common.collect.Sets;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.DeleteFile;
 import io.lineal.core.file.FileDeletes;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableScan;

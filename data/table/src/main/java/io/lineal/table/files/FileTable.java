@@ -2,12 +2,12 @@ package io.lineal.table.files;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.CsvLayout;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
 import io.lineal.core.file.SchemaGuesses;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;

@@ -1,7 +1,7 @@
 package io.lineal.table.files;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.InputFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.table.files.FileLister.ListedFile;
 import io.lineal.table.location.ExportDirectory;
 import io.lineal.table.location.ExportVersions;

@@ -1,7 +1,7 @@
 package io.lineal.table.location;
 
 import com.google.common.primitives.Longs;
-import io.lineal.core.table.ExportOptions;
+import io.lineal.core.table.ExportScanOptions;
 import io.lineal.storage.BackgroundRequest;
 import io.lineal.storage.OptionalAccess;
 import io.lineal.storage.Store;
@@ -107,7 +107,7 @@ public final class ExportVersions {
             .distinct()
             .toList()) {
       String text = String.join(PATTERN_SEPARATOR, patterns);
-      searchOptions.put(ExportOptions.SIBLINGS_PREFIX + parentUri, text);
+      searchOptions.put(ExportScanOptions.SIBLINGS_PREFIX + parentUri, text);
       listSiblings(store, parentUri, text).forEach(sibling -> siblingUris.add(sibling.uri()));
     }
     pinDirectories(siblingUris);
@@ -128,7 +128,7 @@ public final class ExportVersions {
   }
 
   /**
-   * Returns the {@link ExportOptions} of one scan.
+   * Returns the {@link ExportScanOptions} of one scan.
    *
    * @param idsByDirectory the export ids in the names of the scanned files
    * @param isPruned tests whether the scan's filter rejects all rows below a directory
@@ -141,16 +141,16 @@ public final class ExportVersions {
         (uri, number) -> {
           boolean isPartition = partitionUris.contains(uri);
           options.put(
-              (isPartition ? ExportOptions.PARTITION_PREFIX : ExportOptions.NUMBER_PREFIX)
+              (isPartition ? ExportScanOptions.PARTITION_PREFIX : ExportScanOptions.NUMBER_PREFIX)
                   + new ExportDirectory(store, uri).getStagingUri(),
               isPartition && isPruned.test(uri)
-                  ? ExportOptions.PRUNED
+                  ? ExportScanOptions.PRUNED
                   : observedNumbers.getOrDefault(uri, number).toString());
         });
     registries.forEach(
         (uri, registry) ->
             options.put(
-                ExportOptions.EPOCH_PREFIX + new ExportDirectory(store, uri).getStagingUri(),
+                ExportScanOptions.EPOCH_PREFIX + new ExportDirectory(store, uri).getStagingUri(),
                 Long.toString(registry.getEpoch())));
     return options;
   }
@@ -189,12 +189,12 @@ public final class ExportVersions {
   /** Returns the staging tables that an option with an epoch or with siblings leads to now. */
   public static List<String> listStagingUris(Store store, String key, String value) {
     List<ExportDirectory> directories =
-        key.startsWith(ExportOptions.EPOCH_PREFIX)
+        key.startsWith(ExportScanOptions.EPOCH_PREFIX)
             ? new ExportRegistry(
                     ExportDirectory.openDestination(
-                        store, key.substring(ExportOptions.EPOCH_PREFIX.length())))
+                        store, key.substring(ExportScanOptions.EPOCH_PREFIX.length())))
                 .listPartitions()
-            : listSiblings(store, key.substring(ExportOptions.SIBLINGS_PREFIX.length()), value);
+            : listSiblings(store, key.substring(ExportScanOptions.SIBLINGS_PREFIX.length()), value);
     return directories.stream().map(ExportDirectory::getStagingUri).toList();
   }
 

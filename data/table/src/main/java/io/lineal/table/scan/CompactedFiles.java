@@ -1,7 +1,7 @@
 package io.lineal.table.scan;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.FileList;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.Field;

@@ -1,7 +1,7 @@
 package io.lineal.table.scan;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.InputFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.format.pruning.BoundsPruner;

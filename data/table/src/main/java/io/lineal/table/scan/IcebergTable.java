@@ -2,11 +2,11 @@ package io.lineal.table.scan;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.FileDeletes;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.task.Cancellation;

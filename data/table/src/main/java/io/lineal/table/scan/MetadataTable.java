@@ -1,7 +1,7 @@
 package io.lineal.table.scan;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableRead;
 import io.lineal.core.table.TableScan;

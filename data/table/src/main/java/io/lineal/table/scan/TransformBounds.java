@@ -1,6 +1,6 @@
 package io.lineal.table.scan;
 
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;

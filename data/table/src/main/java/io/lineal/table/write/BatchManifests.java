@@ -1,8 +1,8 @@
 package io.lineal.table.write;
 
 import io.lineal.core.Digests;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.DataFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.JobLayout;
 import io.lineal.core.table.OutputFiles;
 import io.lineal.core.table.OutputManifest;

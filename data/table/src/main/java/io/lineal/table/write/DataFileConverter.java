@@ -1,7 +1,7 @@
 package io.lineal.table.write;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.DataFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.TableBase;
 import io.lineal.core.table.TableTarget;
 import io.lineal.table.iceberg.IcebergValues;

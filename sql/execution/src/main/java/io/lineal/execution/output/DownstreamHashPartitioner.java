@@ -1,7 +1,7 @@
 package io.lineal.execution.output;
 
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.execution.key.Hashes;
 import io.lineal.execution.key.RowHasher;

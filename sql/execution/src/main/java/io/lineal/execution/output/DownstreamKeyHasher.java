@@ -4,7 +4,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.execution.key.RowHasher;
 import java.util.List;
 import java.util.Objects;

@@ -3,7 +3,7 @@ package io.lineal.execution.python;
 import io.lineal.core.Heap;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.type.DataType;

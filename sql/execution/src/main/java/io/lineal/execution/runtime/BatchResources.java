@@ -2,7 +2,7 @@ package io.lineal.execution.runtime;
 
 import io.lineal.core.codec.ByteWriter;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.task.BatchContext;
 import io.lineal.core.task.DuplicateSample;

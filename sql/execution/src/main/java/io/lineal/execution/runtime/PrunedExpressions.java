@@ -1,6 +1,6 @@
 package io.lineal.execution.runtime;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import java.util.List;
 import java.util.Set;

@@ -2,7 +2,7 @@ package io.lineal.execution.runtime;
 
 import com.sun.management.ThreadMXBean;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.functions.RowSelector;
 import io.lineal.functions.expression.PageProjector;
 import java.lang.management.ManagementFactory;

@@ -1,6 +1,6 @@
 package io.lineal.execution.streaming;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Operator;

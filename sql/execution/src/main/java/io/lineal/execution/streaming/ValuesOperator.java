@@ -3,7 +3,7 @@ package io.lineal.execution.streaming;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
 import io.lineal.core.column.PageBuilder;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.execution.runtime.BatchResources;
 import io.lineal.execution.runtime.Operator;

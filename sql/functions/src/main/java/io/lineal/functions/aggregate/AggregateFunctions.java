@@ -6,7 +6,7 @@ import static io.lineal.functions.catalog.FunctionProperties.Trait.COMBINES_WITH
 import static io.lineal.functions.catalog.FunctionProperties.Trait.COMBINES_WITH_SUM;
 import static io.lineal.functions.catalog.FunctionProperties.Trait.IGNORES_DUPLICATES;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;

@@ -3,7 +3,7 @@ package io.lineal.functions.cast;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.text.ValueParser;
 import io.lineal.core.time.Dates;

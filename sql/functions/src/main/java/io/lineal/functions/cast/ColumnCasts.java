@@ -2,7 +2,7 @@ package io.lineal.functions.cast;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.expression.Node;
 import io.lineal.functions.kernel.CallSite;

@@ -1,6 +1,6 @@
 package io.lineal.functions.cast;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.time.Dates;
 import io.lineal.core.time.ZoneConverter;
 import io.lineal.core.type.TypeKind;

@@ -1,6 +1,6 @@
 package io.lineal.functions.catalog;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

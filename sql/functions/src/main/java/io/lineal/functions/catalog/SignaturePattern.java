@@ -1,6 +1,6 @@
 package io.lineal.functions.catalog;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.text.TypeParser;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;

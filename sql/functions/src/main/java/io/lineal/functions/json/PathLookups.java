@@ -5,7 +5,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.StructColumn;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.expression.EvaluationFrame;
 import io.lineal.functions.expression.Node;

@@ -1,7 +1,7 @@
 package io.lineal.functions.kernel;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Lambdas;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Lambdas;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.expression.ConstantNode;
 import io.lineal.functions.expression.LetNode;

@@ -1,7 +1,7 @@
 package io.lineal.functions.kernel;
 
 import io.lineal.core.Heap;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.Map;

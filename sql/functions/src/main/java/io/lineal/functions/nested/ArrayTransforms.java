@@ -8,7 +8,7 @@ import io.lineal.core.column.ArrayColumn;
 import io.lineal.core.column.ArrayColumnBuilder;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ColumnBuilder;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.Binding;

@@ -4,8 +4,8 @@ import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.StructColumnBuilder;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Lambdas;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Lambdas;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;

@@ -2,7 +2,7 @@ package io.lineal.functions.scalar;
 
 import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.time.Dates;
 import io.lineal.core.time.ZoneConverter;
 import io.lineal.core.type.DataType;

@@ -3,7 +3,7 @@ package io.lineal.functions.scalar;
 import static io.lineal.functions.catalog.FunctionProperties.FAILS_ON_OVERFLOW;
 import static io.lineal.functions.scalar.DateTimeOperators.defineOperator;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.FunctionFamily;

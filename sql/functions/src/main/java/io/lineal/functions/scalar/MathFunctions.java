@@ -8,7 +8,7 @@ import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 import io.lineal.core.Heap;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.Binding;

@@ -6,7 +6,7 @@ import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.ValueOrder;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Binding;
 import io.lineal.functions.catalog.FunctionFamily;

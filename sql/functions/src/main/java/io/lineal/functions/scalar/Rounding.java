@@ -5,7 +5,7 @@ import static io.lineal.functions.catalog.FunctionProperties.TOTAL;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.LongColumn;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.PowersOfTen;
 import io.lineal.core.type.TypeKind;

@@ -5,7 +5,7 @@ import static io.lineal.functions.catalog.FunctionProperties.FALLIBLE;
 import io.lineal.core.Heap;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.functions.catalog.FunctionFamily;

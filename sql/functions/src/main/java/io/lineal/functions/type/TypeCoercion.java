@@ -1,7 +1,7 @@
 package io.lineal.functions.type;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.IntervalField;

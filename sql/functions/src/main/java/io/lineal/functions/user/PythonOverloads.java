@@ -2,8 +2,8 @@ package io.lineal.functions.user;
 
 import io.lineal.core.column.Column;
 import io.lineal.core.column.Page;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Binding;

@@ -15,7 +15,7 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.catalog.Accumulator;
 import io.lineal.functions.expression.Selections;

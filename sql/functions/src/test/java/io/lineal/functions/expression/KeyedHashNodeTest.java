@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lineal.core.column.Column;
 import io.lineal.core.column.DictionaryColumn;
 import io.lineal.core.column.LongColumn;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.functions.ScalarEvaluator;

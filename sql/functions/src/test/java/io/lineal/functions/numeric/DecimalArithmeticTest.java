@@ -5,7 +5,7 @@ import static io.lineal.functions.TestExpressions.evaluateValues;
 import static io.lineal.functions.TestExpressions.parseExpression;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import java.math.BigDecimal;
 import java.math.BigInteger;

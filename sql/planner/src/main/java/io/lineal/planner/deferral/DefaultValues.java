@@ -1,10 +1,10 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.plan.Lambdas;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
+import io.lineal.core.expression.Lambdas;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Fallibility;

@@ -1,7 +1,7 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.JoinKind;

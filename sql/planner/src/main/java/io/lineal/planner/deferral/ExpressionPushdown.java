@@ -1,9 +1,9 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Lambdas;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Lambdas;
 import io.lineal.core.type.Layout;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.EquiCondition;

@@ -1,8 +1,8 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.type.Layout;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;

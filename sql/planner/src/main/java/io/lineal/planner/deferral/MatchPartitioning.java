@@ -1,8 +1,8 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.planner.deferral.FlowAnalysis.JoinedInput;
 import io.lineal.planner.logical.ActiveRowCriteria.Match;
 import io.lineal.planner.logical.EquiCondition;

@@ -1,7 +1,7 @@
 package io.lineal.planner.deferral;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.settings.PlannerSettings.LateMaterialization;

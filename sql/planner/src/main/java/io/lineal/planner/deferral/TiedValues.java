@@ -1,7 +1,7 @@
 package io.lineal.planner.deferral;
 
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.Expressions;

@@ -1,9 +1,9 @@
 package io.lineal.planner.draw;
 
 import com.google.common.collect.Sets;
-import io.lineal.core.plan.CallId;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.CallId;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.planner.logical.LogicalNode;
 import java.util.Set;
 

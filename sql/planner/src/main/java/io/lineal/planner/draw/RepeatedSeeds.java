@@ -1,9 +1,9 @@
 package io.lineal.planner.draw;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.CallId;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.expression.CallId;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
 import io.lineal.planner.logical.Expressions;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;

@@ -2,7 +2,7 @@ package io.lineal.planner.draw;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.expression.Expression.Call;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.Plans;
 import io.lineal.planner.logical.SharedPlan;

@@ -1,10 +1,10 @@
 package io.lineal.planner.draw;
 
 import com.google.common.base.Suppliers;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.plan.PythonFunction;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;

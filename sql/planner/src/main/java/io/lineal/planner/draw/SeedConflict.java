@@ -1,7 +1,7 @@
 package io.lineal.planner.draw;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.expression.Expression.Call;
 
 /** The refusal of a seeded call whose values the planner cannot make repeatable. */
 final class SeedConflict extends LinealException {

@@ -1,6 +1,6 @@
 package io.lineal.planner.draw;
 
-import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.expression.Expression.Call;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.GeneratedSeeds;

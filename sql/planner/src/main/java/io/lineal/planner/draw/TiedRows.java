@@ -2,7 +2,7 @@ package io.lineal.planner.draw;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package io.lineal.planner.draw;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.planner.logical.EquiCondition;
 import io.lineal.planner.logical.JoinKind;
 import io.lineal.planner.logical.Lists;

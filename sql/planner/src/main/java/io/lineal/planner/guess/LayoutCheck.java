@@ -1,7 +1,7 @@
 package io.lineal.planner.guess;
 
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.SchemaGuesses.LayoutGuess;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.type.Field;

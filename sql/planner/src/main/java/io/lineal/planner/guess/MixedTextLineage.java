@@ -1,11 +1,11 @@
 package io.lineal.planner.guess;
 
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
+import io.lineal.core.expression.Lambdas;
 import io.lineal.core.file.SchemaGuesses.MixedText;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.plan.Lambdas;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.Layout;

@@ -2,11 +2,11 @@ package io.lineal.planner.guess;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.Literal;
+import io.lineal.core.expression.Lambdas;
 import io.lineal.core.file.SchemaGuesses.MixedText;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.plan.Lambdas;
 import io.lineal.planner.guess.MixedTextLineage.Occurrence;
 import io.lineal.planner.guess.MixedTextLineage.Source;
 import io.lineal.planner.logical.Lists;

@@ -1,7 +1,7 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.planner.logical.LogicalNode.Nearest;
 import java.util.List;
 import java.util.Map;

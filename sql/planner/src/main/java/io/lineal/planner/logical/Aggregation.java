@@ -1,9 +1,9 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.functions.Functions;

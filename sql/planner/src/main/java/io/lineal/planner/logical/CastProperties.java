@@ -1,6 +1,6 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import java.util.Map;

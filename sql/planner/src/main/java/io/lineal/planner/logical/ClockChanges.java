@@ -1,9 +1,9 @@
 package io.lineal.planner.logical;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.type.DataType;
 import java.time.Instant;
 import java.time.LocalDateTime;

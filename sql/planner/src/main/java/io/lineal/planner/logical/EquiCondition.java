@@ -1,8 +1,8 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.planner.logical.LogicalNode.Join;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.CallId;
-import io.lineal.core.plan.Expression.Call;
+import io.lineal.core.expression.CallId;
+import io.lineal.core.expression.Expression.Call;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableLayout;
 import io.lineal.core.table.Transform;

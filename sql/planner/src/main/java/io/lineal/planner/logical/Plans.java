@@ -1,9 +1,9 @@
 package io.lineal.planner.logical;
 
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.table.Catalog;
 import io.lineal.planner.logical.LogicalNode.Aggregate;
 import io.lineal.planner.logical.LogicalNode.BroadcastHint;

@@ -1,8 +1,8 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import java.time.DateTimeException;

@@ -1,7 +1,7 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import java.util.List;
 

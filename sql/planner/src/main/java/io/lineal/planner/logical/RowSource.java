@@ -1,6 +1,6 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.table.RowIds;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.LogicalNode.Filter;

@@ -1,6 +1,6 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

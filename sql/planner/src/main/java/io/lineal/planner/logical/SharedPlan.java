@@ -1,6 +1,6 @@
 package io.lineal.planner.logical;
 
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package io.lineal.planner.logical;
 
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.WindowCall;
 import io.lineal.core.type.DataType;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.lineal.planner.optimizer;
 
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Assignment;
 import io.lineal.planner.logical.ColumnRegistry;

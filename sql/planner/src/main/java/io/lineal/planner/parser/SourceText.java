@@ -1,8 +1,8 @@
 package io.lineal.planner.parser;
 
 import io.lineal.core.error.ErrorSite;
-import io.lineal.core.plan.CallId;
-import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.expression.CallId;
+import io.lineal.core.expression.SourcePosition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

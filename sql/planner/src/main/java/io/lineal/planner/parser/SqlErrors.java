@@ -2,7 +2,7 @@ package io.lineal.planner.parser;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.expression.SourcePosition;
 import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParserPos;

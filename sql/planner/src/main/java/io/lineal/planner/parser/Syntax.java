@@ -1,6 +1,6 @@
 package io.lineal.planner.parser;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.lineal.planner.parser;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.expression.SourcePosition;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Arrays;

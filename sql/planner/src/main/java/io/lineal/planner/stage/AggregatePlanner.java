@@ -1,8 +1,8 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.AggregateCall;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Lists;

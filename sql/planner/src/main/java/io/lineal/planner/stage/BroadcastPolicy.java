@@ -10,7 +10,6 @@ import io.lineal.core.plan.SizeCheck.Role;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.PlannerSettings;
-import io.lineal.planner.PlanningContext;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.statistics.Estimate;

@@ -1,12 +1,12 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
 import io.lineal.core.plan.Origin;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.PythonFunction;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StagePlan;
 import io.lineal.functions.Functions;
 import io.lineal.planner.logical.ColumnRegistry;

@@ -1,9 +1,9 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.plan.Settings;
 import io.lineal.core.settings.ShuffleSettings;
 import io.lineal.planner.logical.CastProperties;

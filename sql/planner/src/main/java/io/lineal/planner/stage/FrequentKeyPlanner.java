@@ -1,10 +1,10 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.file.FileList;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.table.TableScan;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Aggregation;

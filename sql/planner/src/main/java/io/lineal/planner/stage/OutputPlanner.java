@@ -1,8 +1,8 @@
 package io.lineal.planner.stage;
 
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.PartitionField;

@@ -1,6 +1,6 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.JoinType;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;

@@ -1,6 +1,6 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.PythonFunction;

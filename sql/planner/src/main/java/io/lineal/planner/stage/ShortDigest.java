@@ -1,7 +1,7 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 import io.lineal.planner.logical.Assignment;

@@ -1,7 +1,7 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.RevisionRequest;
@@ -11,7 +11,6 @@ import io.lineal.core.plan.StagePlan;
 import io.lineal.core.settings.PlannerSettings;
 import io.lineal.core.settings.PlannerSettings.SpeculationMode;
 import io.lineal.core.type.DataType;
-import io.lineal.planner.PlanningContext;
 import io.lineal.planner.logical.ColumnRegistry;
 import io.lineal.planner.logical.ExpressionFactory;
 import io.lineal.planner.logical.Expressions;

@@ -1,7 +1,7 @@
 package io.lineal.planner.stage;
 
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.statistics.Estimate;
 import java.util.List;

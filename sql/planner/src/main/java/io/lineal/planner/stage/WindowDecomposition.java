@@ -1,9 +1,9 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.WindowCall.BoundKind;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.logical.Aggregation;

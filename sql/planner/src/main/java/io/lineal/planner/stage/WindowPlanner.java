@@ -1,7 +1,7 @@
 package io.lineal.planner.stage;
 
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.WindowCall;
 import io.lineal.planner.logical.Lists;

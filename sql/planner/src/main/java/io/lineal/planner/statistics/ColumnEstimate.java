@@ -1,7 +1,7 @@
 package io.lineal.planner.statistics;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;

@@ -1,9 +1,9 @@
 package io.lineal.planner.statistics;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.CastProperties;
 import io.lineal.planner.logical.Lists;

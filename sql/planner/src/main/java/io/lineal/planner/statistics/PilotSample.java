@@ -4,7 +4,7 @@ import io.lineal.core.column.Column;
 import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.Page;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;
 import io.lineal.planner.logical.Expressions;

@@ -1,5 +1,6 @@
 package io.lineal.simulator.plan;
 
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.file.FileFormat;
 import io.lineal.core.file.FileList;
 import io.lineal.core.plan.Determinism;
@@ -8,7 +9,6 @@ import io.lineal.core.plan.Origin;
 import io.lineal.core.plan.Partitioning;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.plan.Settings;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageInput;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.plan.StagePlan;

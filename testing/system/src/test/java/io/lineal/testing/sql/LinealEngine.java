@@ -8,7 +8,7 @@ import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.Planner;
-import io.lineal.planner.PlanningContext;
+import io.lineal.planner.stage.PlanningContext;
 import io.lineal.testing.sql.EngineResult.Kind;
 import java.nio.file.Path;
 import java.time.Instant;

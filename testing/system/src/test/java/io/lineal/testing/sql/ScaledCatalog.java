@@ -1,6 +1,6 @@
 package io.lineal.testing.sql;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableDeclaration;
 import io.lineal.core.table.TableScan;

@@ -7,7 +7,7 @@ import io.lineal.core.error.ErrorCode;
 import io.lineal.core.plan.JobPlan;
 import io.lineal.core.plan.Settings;
 import io.lineal.planner.Planner;
-import io.lineal.planner.PlanningContext;
+import io.lineal.planner.stage.PlanningContext;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.lineal.format.parquet.read;
 
 import io.lineal.core.column.FlatColumn;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.time.Dates;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;

@@ -2,7 +2,7 @@ package io.lineal.format.parquet.read;
 
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.FlatColumn;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.parquet.encoding.ByteInput;

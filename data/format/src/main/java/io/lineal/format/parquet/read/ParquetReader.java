@@ -6,7 +6,7 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.Page;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.RowAddresses;
 import io.lineal.core.type.Field;
 import io.lineal.format.pruning.BoundsPruner;

@@ -3,7 +3,7 @@ package io.lineal.format.parquet.write;
 import io.lineal.core.codec.LittleEndian;
 import io.lineal.core.column.BytesColumn;
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.pruning.LiteralOrder;

@@ -2,7 +2,7 @@ package io.lineal.format.parquet.write;
 
 import io.lineal.core.column.Int128Column;
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Layout;
 

@@ -2,9 +2,9 @@ package io.lineal.format.parquet.write;
 
 import io.lineal.core.Release;
 import io.lineal.core.column.Page;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.DataFile;
 import io.lineal.core.file.FileOptions;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.type.Layout;
 import io.lineal.format.parquet.encoding.MetadataChecksums;
 import io.lineal.format.parquet.write.ChunkWriter.WrittenChunk;

@@ -1,7 +1,7 @@
 package io.lineal.format.parquet.write;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.type.Layout;
 import io.lineal.core.type.TypeKind;
 import io.lineal.format.pruning.LiteralOrder;

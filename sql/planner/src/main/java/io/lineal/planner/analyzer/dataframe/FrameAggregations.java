@@ -1,6 +1,6 @@
 package io.lineal.planner.analyzer.dataframe;
 
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
 import io.lineal.planner.analyzer.dataframe.FrameProjections.Item;

@@ -1,6 +1,6 @@
 package io.lineal.planner.analyzer.dataframe;
 
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.planner.analyzer.query.FrameRows;
 import io.lineal.planner.analyzer.query.JoinAnalyzer;
 import io.lineal.planner.analyzer.query.NamedColumn;

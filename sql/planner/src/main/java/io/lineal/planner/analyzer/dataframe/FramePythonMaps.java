@@ -1,8 +1,8 @@
 package io.lineal.planner.analyzer.dataframe;
 
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.type.Field;
 import io.lineal.core.type.TypeKind;

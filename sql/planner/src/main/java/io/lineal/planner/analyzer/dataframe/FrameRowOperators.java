@@ -1,8 +1,8 @@
 package io.lineal.planner.analyzer.dataframe;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.functions.Functions;
 import io.lineal.planner.analyzer.query.Clause;
 import io.lineal.planner.analyzer.query.Coalescing;

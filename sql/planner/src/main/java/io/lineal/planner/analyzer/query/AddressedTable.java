@@ -2,9 +2,9 @@ package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.file.FileList;
 import io.lineal.core.file.InputFile;
-import io.lineal.core.plan.Expression;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.RowAddresses;
 import io.lineal.core.table.TableScan;

@@ -1,7 +1,7 @@
 package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.SqlErrors;
 import java.util.List;

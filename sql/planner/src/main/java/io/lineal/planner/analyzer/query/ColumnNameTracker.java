@@ -1,6 +1,6 @@
 package io.lineal.planner.analyzer.query;
 
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.table.Catalog;
 import io.lineal.planner.logical.ColumnRegistry;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.parser.Frame;
 import io.lineal.planner.parser.ScriptParser;

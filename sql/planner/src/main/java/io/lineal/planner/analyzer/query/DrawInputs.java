@@ -1,11 +1,11 @@
 package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.Digests;
+import io.lineal.core.expression.CallId;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.file.FileList;
-import io.lineal.core.plan.CallId;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.TableScan;

@@ -1,9 +1,9 @@
 package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;

@@ -1,10 +1,10 @@
 package io.lineal.planner.analyzer.query;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
-import io.lineal.core.plan.SourcePosition;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.type.DataType;
 import io.lineal.functions.Functions;
 import io.lineal.functions.type.TypeCoercion;

@@ -1,10 +1,10 @@
 package io.lineal.planner.analyzer.query;
 
 import com.google.common.collect.Comparators;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Lambdas;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Lambdas;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.Field;

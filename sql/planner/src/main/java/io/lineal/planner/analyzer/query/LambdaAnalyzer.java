@@ -1,7 +1,7 @@
 package io.lineal.planner.analyzer.query;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Lambdas;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Lambdas;
 import io.lineal.core.type.DataType;
 import io.lineal.core.type.TypeKind;
 import io.lineal.planner.logical.Expressions;

@@ -1,8 +1,8 @@
 package io.lineal.planner.analyzer.query;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Lambdas;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Lambdas;
 import io.lineal.core.type.DataType;
 import java.util.HashMap;
 import java.util.Locale;

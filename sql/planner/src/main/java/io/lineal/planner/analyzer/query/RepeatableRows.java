@@ -1,9 +1,9 @@
 package io.lineal.planner.analyzer.query;
 
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.planner.logical.Aggregation;
 import io.lineal.planner.logical.Expressions;

@@ -1,7 +1,7 @@
 package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.text.ValueFormatter;
 import io.lineal.core.type.DataType;

@@ -1,8 +1,8 @@
 package io.lineal.planner.analyzer.query;
 
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.type.DataType;
 import io.lineal.planner.analyzer.query.ExpressionAnalyzer.NamedValue;
 import io.lineal.planner.logical.Expressions;

@@ -2,7 +2,7 @@ package io.lineal.planner.analyzer.query;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.PythonFunction;
 import io.lineal.core.table.ColumnDescription;
 import io.lineal.core.table.ViewDefinition;

@@ -1,7 +1,7 @@
 package io.lineal.planner.analyzer.query;
 
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.Determinism;
-import io.lineal.core.plan.Expression.ColumnReference;
 import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Window;

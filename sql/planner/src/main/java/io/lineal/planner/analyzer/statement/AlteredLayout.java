@@ -2,8 +2,8 @@ package io.lineal.planner.analyzer.statement;
 
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.table.Catalog;
 import io.lineal.core.table.Metastore;
 import io.lineal.core.table.TableDeclaration;

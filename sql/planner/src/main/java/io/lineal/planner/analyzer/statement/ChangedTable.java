@@ -1,6 +1,6 @@
 package io.lineal.planner.analyzer.statement;
 
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.table.TableTarget;
 import io.lineal.planner.analyzer.query.QueryContext;
 import io.lineal.planner.analyzer.query.Relation;

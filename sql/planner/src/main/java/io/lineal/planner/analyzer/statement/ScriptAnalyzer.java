@@ -1,9 +1,9 @@
 package io.lineal.planner.analyzer.statement;
 
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
+import io.lineal.core.expression.SourcePosition;
 import io.lineal.core.plan.Settings;
-import io.lineal.core.plan.SourcePosition;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.settings.SqlSettings;
 import io.lineal.core.table.Catalog;

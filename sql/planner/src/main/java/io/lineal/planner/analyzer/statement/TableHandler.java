@@ -1,7 +1,7 @@
 package io.lineal.planner.analyzer.statement;
 
 import io.lineal.core.error.LinealException;
-import io.lineal.core.plan.Expression.ColumnReference;
+import io.lineal.core.expression.Expression.ColumnReference;
 import io.lineal.core.plan.StageOutput;
 import io.lineal.core.table.DefinitionChange;
 import io.lineal.core.table.Metastore;

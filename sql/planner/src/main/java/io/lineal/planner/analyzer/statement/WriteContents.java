@@ -1,7 +1,7 @@
 package io.lineal.planner.analyzer.statement;
 
 import io.lineal.core.column.JavaValues;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.settings.SqlSettings.PartitionOverwriteMode;
 import io.lineal.core.table.PartitionField;
 import io.lineal.core.table.TableTarget;

@@ -11,7 +11,7 @@ import io.lineal.client.JobState;
 import io.lineal.client.JobStatus;
 import io.lineal.core.Serialization;
 import io.lineal.core.error.ErrorCode;
-import io.lineal.core.plan.Expression;
+import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.PlanNode;
 import io.lineal.core.type.DataType;
 import io.lineal.scheduler.api.LogRecord;

@@ -1,7 +1,7 @@
-package io.lineal.core.plan;
+package io.lineal.core.expression;
 
-import io.lineal.core.plan.Expression.Call;
-import io.lineal.core.plan.Expression.Literal;
+import io.lineal.core.expression.Expression.Call;
+import io.lineal.core.expression.Expression.Literal;
 import io.lineal.core.type.DataType;
 import java.time.ZoneId;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.lineal.core.plan;
+package io.lineal.core.expression;
 
 /**
  * Identifies a volatile call in a job, so that two calls such as {@code rand()} are never equal.

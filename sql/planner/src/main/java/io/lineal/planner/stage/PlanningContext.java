@@ -1,4 +1,4 @@
-package io.lineal.planner;
+package io.lineal.planner.stage;
 
 import io.lineal.core.plan.RevisionRequest;
 import io.lineal.planner.logical.DigestKey;

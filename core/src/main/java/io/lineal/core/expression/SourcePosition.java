@@ -1,4 +1,4 @@
-package io.lineal.core.plan;
+package io.lineal.core.expression;
 
 /** A span of the job's SQL text; lines and columns start at 1, and the end is inclusive. */
 public record SourcePosition(int line, int column, int endLine, int endColumn) {

@@ -1,4 +1,4 @@
-package io.lineal.core.plan;
+package io.lineal.core.expression;
 
 import io.lineal.core.error.ErrorSite;
 import io.lineal.core.type.DataType;

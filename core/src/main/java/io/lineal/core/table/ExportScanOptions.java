@@ -1,7 +1,7 @@
 package io.lineal.core.table;
 
 /** The options with which a scan of plain files pins exports. A URI follows each prefix. */
-public final class ExportOptions {
+public final class ExportScanOptions {
   static final String COMMON_PREFIX = "exports.";
 
   /** Of a staging table: the number of the last export that the scan has observed. */
@@ -18,5 +18,5 @@ public final class ExportOptions {
   /** Of a directory that contains scanned exports: the patterns that select among them. */
   public static final String SIBLINGS_PREFIX = COMMON_PREFIX + "siblings.";
 
-  private ExportOptions() {}
+  private ExportScanOptions() {}
 }
