@@ -76,7 +76,7 @@ class DeferralDifferentialTest {
         new ScaledCatalog(
             catalog,
             name -> name.endsWith("clicks") ? scale : name.equals("orders") ? orderScale : 1);
-    Map<Catalog, List<String>> expectedRows = new IdentityHashMap<>();
+    IdentityHashMap<Catalog, List<String>> expectedRows = new IdentityHashMap<>();
     for (String mode : List.of("exceptions", generator.chooseText("always", "output"), "auto")) {
       Catalog tables = mode.equals("auto") ? scaled : catalog;
       settings.put("scan.late_materialization", "never");

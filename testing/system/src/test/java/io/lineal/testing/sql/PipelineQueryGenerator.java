@@ -88,7 +88,8 @@ final class PipelineQueryGenerator {
   }
 
   private String chooseView() {
-    return "r" + Math.max(random.nextInt(views.size()), random.nextInt(views.size()));
+    int minIndex = random.nextInt(views.size());
+    return "r" + Math.max(minIndex, random.nextInt(views.size()));
   }
 
   /** Selects all columns of {@code c}, except for pairs of a name and its new value. */
