@@ -14,10 +14,10 @@ import io.lineal.testsupport.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -34,14 +34,6 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Slow
 class VariantPlanTest {
-  private enum Limit {
-    SHUFFLE_BYTES,
-    RANDOM_BYTES
-  }
-
-  /** The limits that a variant still exceeds. An entry that is no longer needed fails the test. */
-  private static final Map<String, Set<Limit>> EXCEEDED_LIMITS = Map.of();
-
   /** Relative to the input files. Shuffles on one machine are uncompressed. */
   private static final double MAX_SHUFFLE_RATIO = 1;
 
@@ -51,9 +43,8 @@ class VariantPlanTest {
   private static final Map<String, Double> OTHER_SHUFFLE_RATIOS =
       Map.of("partitioned_sorted", 2.2, "json_lines", 2.2);
 
-  /** In these, every row draws, or most rows match an order. */
-  private static final Map<String, Double> OTHER_RANDOM_RATIOS =
-      Map.of("salt_every_row", 0.4, "many_orders", 0.2);
+  /** Half of the clicks have an order, and so enter the random stage. */
+  private static final Map<String, Double> OTHER_RANDOM_RATIOS = Map.of("many_orders", 0.2);
 
   private static final int CLICK_COUNT = 300_000;
 
@@ -114,26 +105,26 @@ class VariantPlanTest {
             .replace(
                 "(days(click_ts))",
                 "(days(click_ts)) TBLPROPERTIES ('write.target-file-size-bytes' = '8000000')");
-    List<String> expected =
-        summarizeOutputs(runVariant(sql, Map.of("scan.late_materialization", "never")));
+    JobStatus wideJob = runVariant(sql, Map.of("scan.late_materialization", "never"));
+    List<String> expected = summarizeOutputs(wideJob);
     JobStatus job = runVariant(sql, Map.of());
     assertThat(summarizeOutputs(job)).isNotEmpty().isEqualTo(expected);
 
     double inputBytes = (double) sumInputBytes(sql);
-    double shuffleRatio = sumShuffleBytes(job, _ -> true) / inputBytes;
-    double randomRatio =
-        sumShuffleBytes(job, stage -> stage.determinism() == Determinism.RANDOM) / inputBytes;
-    Set<Limit> exceeded = new HashSet<>();
-    if (shuffleRatio > OTHER_SHUFFLE_RATIOS.getOrDefault(name, MAX_SHUFFLE_RATIO)) {
-      exceeded.add(Limit.SHUFFLE_BYTES);
-    }
-    if (randomRatio > OTHER_RANDOM_RATIOS.getOrDefault(name, MAX_RANDOM_RATIO)) {
-      exceeded.add(Limit.RANDOM_BYTES);
-    }
-    String description =
-        "%s: shuffle ratio %.2f, random ratio %.3f".formatted(name, shuffleRatio, randomRatio);
-    System.out.println(description);
-    assertThat(exceeded).as(description).isEqualTo(EXCEEDED_LIMITS.getOrDefault(name, Set.of()));
+    BiConsumer<Predicate<StageStatus>, Double> checkLimit =
+        (isCounted, limit) -> {
+          double ratio = sumShuffleBytes(job, isCounted) / inputBytes;
+          System.out.printf("%s: shuffle ratio %.3f, limit %s%n", name, ratio, limit);
+          assertThat(ratio).as("shuffle ratio of " + name).isPositive().isLessThanOrEqualTo(limit);
+          // A limit that the plan without deferral meets would detect no regression.
+          assertThat(sumShuffleBytes(wideJob, isCounted) / inputBytes)
+              .as("shuffle ratio of %s without deferral", name)
+              .isGreaterThan(limit);
+        };
+    checkLimit.accept(_ -> true, OTHER_SHUFFLE_RATIOS.getOrDefault(name, MAX_SHUFFLE_RATIO));
+    checkLimit.accept(
+        stage -> stage.determinism() == Determinism.RANDOM,
+        OTHER_RANDOM_RATIOS.getOrDefault(name, MAX_RANDOM_RATIO));
   }
 
   private static JobStatus runVariant(String sql, Map<String, String> settings) {
