@@ -292,6 +292,7 @@ public final class JobPlanner {
           WarehouseCatalog catalog = openCatalog(request, session);
           catalog.presetVersions(getSharedInputs().getVersions());
           catalog.restoreVersions(logged.versions());
+          catalog.findMetastore().addEarlyCreations(listNamespaceCreations(firstPlan));
           catalog.prefetchTables(request.sql());
           return checkLoadable(
               useFunctions(
@@ -301,6 +302,17 @@ public final class JobPlanner {
                       Planner.planJob(
                           request.sql(), session, run.exemptCatalog(catalog), functions, context)));
         });
+  }
+
+  /** The job's submit, or its first commit, may already have created these. */
+  private static List<CatalogChange.CreateNamespace> listNamespaceCreations(JobPlan plan) {
+    CatalogUpdate update = plan.catalogUpdate();
+    return update == null
+        ? List.of()
+        : update.changes().stream()
+            .filter(CatalogChange.CreateNamespace.class::isInstance)
+            .map(CatalogChange.CreateNamespace.class::cast)
+            .toList();
   }
 
   private JobPlan planOnThisThread(

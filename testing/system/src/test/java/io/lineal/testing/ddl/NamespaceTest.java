@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lineal.client.JobRequest;
+import io.lineal.client.JobStatus;
+import io.lineal.client.TimelineEvent;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.fixtures.RestCatalogServer;
 import java.util.Map;
@@ -56,6 +58,30 @@ class NamespaceTest extends CatalogFixture {
     runJob("CREATE TABLE t AS SELECT 1 a; CREATE VIEW v AS SELECT 1 a");
 
     assertFailure(sql, ErrorCode.TABLE_NOT_FOUND, "spark.sql.defaultCatalog");
+  }
+
+  /** A REST catalog has the namespace from the submit on, and a directory from the first write. */
+  @Test
+  void aCreatedNamespacePreventsNoPlanRevision() {
+    runJob("CREATE TABLE clicks AS SELECT id, concat('xyz', id) url FROM range(50000)");
+    String sql =
+        """
+        CREATE NAMESPACE spark_catalog.new_$N;
+        CREATE TABLE new_$N.t AS SELECT 1 a;
+        COMMIT;
+        CREATE TABLE joined AS SELECT a.id, b.url FROM clicks a JOIN clicks b ON a.id = b.id + 1
+        WHERE b.url LIKE '%x%' AND b.url LIKE '%y%' AND b.url LIKE '%z%'""";
+
+    JobStatus status =
+        warehouse.runJob(
+            new JobRequest(expandScript(sql), Map.of(), warehouse.getUri())
+                .withSettings(Map.of("join.broadcast_threshold", "16k")));
+
+    assertThat(status.timeline())
+        .extracting(TimelineEvent::kind)
+        .contains("PLAN_REVISED")
+        .doesNotContain("PLAN_KEPT");
+    assertThat(readRows("SELECT count(*) FROM joined, new_$N.t")).containsExactly("49999");
   }
 
   @Test
