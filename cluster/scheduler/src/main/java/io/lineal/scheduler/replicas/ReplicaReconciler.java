@@ -120,11 +120,18 @@ public final class ReplicaReconciler {
   /** The one place where an intact replica is given up, which never is the last needed copy. */
   private void freeUnlessNeeded(StageRuntime run, Segment segment, RegisteredWorker holder) {
     // No stage counts as needed during a commit, although later statements may read it.
-    // A stopping job adopts commits of incomplete stages, and keeps their inputs until it ends.
-    boolean keepsAll = run.job.state.isPublishing() || run.job.state.findStopRequest() != null;
+    boolean keepsAll = run.job.state.isPublishing() || keepsUnneededStages(run.job);
     if (segment.checkpointed() || run.replication.isObsolete() || (!run.isNeeded() && !keepsAll)) {
       replicas.getStage(run).freeReplica(segment, holder);
     }
+  }
+
+  /**
+   * A stopping job adopts commits of incomplete stages, and keeps their inputs until it ends. A
+   * revision may replace a finished stage by one that reads the same inputs.
+   */
+  private static boolean keepsUnneededStages(JobRuntime job) {
+    return job.state.findStopRequest() != null || job.isAwaitingRevision();
   }
 
   private void updateCopyTargets(JobRuntime job) {
@@ -140,16 +147,17 @@ public final class ReplicaReconciler {
     RetentionPolicy.Stages stages = RetentionPolicy.classifyStages(job.state);
     for (StageRuntime run : job.getRuns()) {
       int stageId = run.stage.getId();
-      if (!stages.obsolete().get(stageId)
-          || run.isNeeded()
-          || job.state.findStopRequest() != null) {
+      if (!stages.obsolete().get(stageId) || run.isNeeded() || keepsUnneededStages(job)) {
         run.replication.obsoleteSinceMillis = null;
       } else if (!run.replication.isObsolete()) {
         run.replication.obsoleteSinceMillis = timers.getNowMillis();
         deletions.cancelUploads(run, run.attempt.getSegments());
         run.attempt.getSegments().forEach(replicas.getStage(run)::indexUncopiedSegment);
       }
-      if (stages.dispensable().get(stageId) && !run.isNeeded() && !job.state.isPublishing()) {
+      if (stages.dispensable().get(stageId)
+          && !run.isNeeded()
+          && !job.state.isPublishing()
+          && !job.isAwaitingRevision()) {
         freeSegments(run);
       }
     }
