@@ -6,6 +6,7 @@ import io.lineal.core.column.ConstantColumn;
 import io.lineal.core.column.JavaValues;
 import io.lineal.core.column.LongColumn;
 import io.lineal.core.column.Page;
+import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.expression.Expression;
 import io.lineal.core.plan.JobPlan;
@@ -177,8 +178,12 @@ final class PlanRunner {
         return fingerprints;
       }
     } catch (LinealException e) {
-      // Like the scheduler, it blames the speculation for any data error.
-      if (attemptNumber != PlanNode.Speculation.OPTIMISTIC_ATTEMPT
+      // Like the scheduler, it blames the speculation for a data error, and not for a failed check.
+      boolean mayFollowFromSpeculation =
+          e.getCode() == ErrorCode.UNEQUAL_DUPLICATES
+              || e.getCode().getCategory() == ErrorCode.Category.DATA;
+      if (!mayFollowFromSpeculation
+          || attemptNumber != PlanNode.Speculation.OPTIMISTIC_ATTEMPT
           || plan.stages().stream().noneMatch(stage -> stage.root().containsSpeculation())) {
         throw e;
       }
