@@ -69,7 +69,7 @@ final class DefaultValues {
             removeVolatileBranches(substituteValues(expression, inputValues)), factory);
     return !RandomDraws.hasOnlyDraws(replaceAttemptIds(value))
             || Expressions.isLarge(value)
-            || canFailOnDefaultRow(convertIfToCase(expression), inputValues)
+            || canFailOnDefaultRow(convertBranchesToCase(expression), inputValues)
         ? null
         : value;
   }
@@ -122,7 +122,7 @@ final class DefaultValues {
   }
 
   Expression substituteValues(Expression expression, Map<ColumnReference, Expression> inputValues) {
-    Expression value = simplifyWith(convertIfToCase(expression), inputValues);
+    Expression value = simplifyWith(convertBranchesToCase(expression), inputValues);
     for (ColumnReference column :
         Lists.filter(Expressions.getColumns(value), untrueColumns::contains)) {
       Expression ifFalse = simplifyWith(value, Map.of(column, Expressions.FALSE));
@@ -214,10 +214,15 @@ final class DefaultValues {
         : Expressions.mapArguments(value, DefaultValues::replaceAttemptIds);
   }
 
-  private static Expression convertIfToCase(Expression expression) {
-    Expression result = Expressions.mapArguments(expression, DefaultValues::convertIfToCase);
-    return Expressions.isCall(result, "if")
-        ? new Call("case", Expressions.getArguments(result), result.type(), null)
-        : result;
+  private static Expression convertBranchesToCase(Expression expression) {
+    Expression result = Expressions.mapArguments(expression, DefaultValues::convertBranchesToCase);
+    if (!Expressions.isCall(result, "if") && !Expressions.isCall(result, "nvl2")) {
+      return result;
+    }
+    List<Expression> arguments = new ArrayList<>(Expressions.getArguments(result));
+    if (Expressions.isCall(result, "nvl2")) {
+      arguments.set(0, Expressions.createPredicate("is_not_null", arguments.getFirst()));
+    }
+    return new Call("case", arguments, result.type(), null);
   }
 }

@@ -52,6 +52,7 @@ class DeferralPlacementTest {
           """
           SELECT DISTINCT * FROM clicks                                                   | if(h.visitor IS NULL, 0, int(rand() * 64))
           SELECT DISTINCT * FROM clicks                                                   | int(rand() * coalesce(h.salt_count, 1))
+          SELECT DISTINCT * FROM clicks                                                   | nvl2(h.visitor, int(rand() * 64), 0)
           SELECT *, rand() AS uniform FROM clicks                                         | if(h.visitor IS NULL, 0, int(u.uniform * 64))
           SELECT * FROM clicks JOIN channels USING (channel)                              | if(h.visitor IS NULL, 0, int(rand() * 64))
           SELECT DISTINCT * FROM clicks LEFT JOIN channels USING (channel)                | if(h.visitor IS NULL, 0, int(rand() * 64))
