@@ -51,7 +51,7 @@ final class SourceReader {
     LOOKUP,
     /** Likewise, where most tasks are likely to have no id. */
     RARE_LOOKUP,
-    /** Some of the files, without row ids and selections. */
+    /** Some of the files, with row ids of their own and without selections. */
     SAMPLE;
 
     boolean isLookup() {

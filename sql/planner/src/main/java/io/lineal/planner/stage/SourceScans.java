@@ -107,27 +107,48 @@ final class SourceScans {
       @Nullable Fragment requestedIds) {
     List<ColumnReference> columns = Lists.filter(leaf.getColumns(), requested::contains);
     Fragment rows =
-        isTextPipeline(leaf) ? readCopy(leaf, columns) : readScan((Scan) leaf, columns, purpose);
-    int scanIndex = Objects.requireNonNull(scanIndexes.get(RowSource.listScans(leaf).getFirst()));
-    Expression offset = Expressions.createBigint(RowIds.getScanOffset(scanIndex));
-    if (scanIndex > 0) {
-      rows =
-          rows.addProject(
-              Lists.append(
-                  Assignment.createIdentities(columns),
-                  new Assignment(rowId, Expressions.createCall("|", rowId.type(), rowId, offset))));
-    }
+        addScanOffset(
+            isTextPipeline(leaf)
+                ? readCopy(leaf, columns)
+                : readScan((Scan) leaf, columns, purpose),
+            leaf);
     if (requestedIds == null) {
       return rows;
     }
     Expression mask = Expressions.createBigint(scans.size() == 1 ? 0 : RowIds.SCAN_MASK);
     Expression isInScan =
         Expressions.createPredicate(
-            "=", Expressions.createCall("&", rowId.type(), rowId, mask), offset);
+            "=", Expressions.createCall("&", rowId.type(), rowId, mask), getScanOffset(leaf));
     return rows.addRowIdFilter(requestedIds.addFilter(isInScan), true, 0);
   }
 
-  /** Like {@link #readLeaf}, but may read only some files, and then has no row ids. */
+  private Expression getScanOffset(LogicalNode leaf) {
+    int scanIndex = Objects.requireNonNull(scanIndexes.get(RowSource.listScans(leaf).getFirst()));
+    return Expressions.createBigint(RowIds.getScanOffset(scanIndex));
+  }
+
+  /** Adds the index of the leaf's scan to the row id, the last column of {@code rows}. */
+  private Fragment addScanOffset(Fragment rows, LogicalNode leaf) {
+    Expression offset = getScanOffset(leaf);
+    if (offset.equals(Expressions.createBigint(0))) {
+      return rows;
+    }
+    List<Assignment> columns = new ArrayList<>(Assignment.createIdentities(rows.columns()));
+    columns.set(
+        columns.size() - 1,
+        new Assignment(rowId, Expressions.createCall("|", rowId.type(), rowId, offset)));
+    return rows.addProject(columns);
+  }
+
+  private Fragment assignRowIds(Fragment rows) {
+    List<ColumnReference> layout = Lists.append(rows.columns(), rowId);
+    return rows.withRoot(new PlanNode.AssignRowIds(rows.root(), Fragment.getTypes(layout)), layout);
+  }
+
+  /**
+   * Like {@link #readLeaf}, but may read only some files. The ids then name no row of the source,
+   * and only restore the order after a join, since the sample chooses its rows by position.
+   */
   Fragment readSample(
       LogicalNode leaf, Collection<ColumnReference> requested, TaskCount sampleTasks) {
     if (source.isStored()) {
@@ -135,13 +156,14 @@ final class SourceScans {
     }
     Scan scan = (Scan) leaf;
     List<ColumnReference> columns = Lists.filter(scan.columns(), requested::contains);
-    return new FrequentKeyPlanner(context)
-        .readSample(
-            getScan(scan).scan().withColumns(getFields(scan, columns)),
-            columns,
-            context.estimateSize(scan),
-            sampleTasks)
-        .addColumns(List.of(new Assignment(rowId, Expressions.createNull(rowId.type()))));
+    Fragment rows =
+        new FrequentKeyPlanner(context)
+            .readSample(
+                getScan(scan).scan().withColumns(getFields(scan, columns)),
+                columns,
+                context.estimateSize(scan),
+                sampleTasks);
+    return addScanOffset(assignRowIds(rows), leaf);
   }
 
   private Fragment readScan(
@@ -173,15 +195,11 @@ final class SourceScans {
     if (copy == null) {
       Fragment parsed = context.planInput(pipeline, List.of());
       taskCount.merge(parsed.taskCount());
-      List<ColumnReference> layout = Lists.append(parsed.columns(), rowId);
-      Fragment numbered =
-          parsed.withRoot(
-              new PlanNode.AssignRowIds(parsed.root(), Fragment.getTypes(layout)), layout);
       copy =
           context
               .graph()
               .shuffleRows(
-                  numbered,
+                  assignRowIds(parsed),
                   Partitioning.ByTask::new,
                   taskCount,
                   context.estimateSize(pipeline),

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Row sources and their selections give the rows and errors of the plan without them. */
 class RowSourceDifferentialTest {
@@ -67,7 +69,7 @@ class RowSourceDifferentialTest {
               "RowIdFilter",
               "ExceptionMerge",
               "RowLookup",
-              "AssignRowIds",
+              "by row id\nShuffleRead",
               "by row id\nJoin",
               "INVALID")
           .filter(plan.replaceAll("\n +", "\n")::contains)
@@ -96,6 +98,21 @@ class RowSourceDifferentialTest {
       speculationCount += Explainer.formatText(plan).contains("Speculation") ? 1 : 0;
     }
     assertThat(speculationCount).isGreaterThan(QUERY_COUNT / 50);
+  }
+
+  /** A join that spills emits its rows in another order, and the sample chooses by position. */
+  @ParameterizedTest
+  @ValueSource(strings = {"copies", "(TABLE copies UNION ALL TABLE versions)"})
+  void sampleAboveASemiJoinIsRepeatable(String table) {
+    String sql =
+        """
+        SELECT * FROM %s WHERE visitor IN (SELECT visitor FROM orders)
+        QUALIFY row_number() OVER (PARTITION BY id ORDER BY ts) = 1"""
+            .formatted(table);
+    Map<String, String> settings =
+        Map.of("scan.late_materialization", "exceptions", "shuffle.partitions", "3");
+
+    assertThat(checkQuery(sql, settings, 1)).contains("join, sample copies");
   }
 
   private static Map<String, String> chooseSettings(SourceQueryGenerator generator) {
