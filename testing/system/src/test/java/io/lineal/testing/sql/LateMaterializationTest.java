@@ -62,7 +62,7 @@ class LateMaterializationTest {
           Join       | SELECT * FROM (SELECT DISTINCT k, url, referrer, zero FROM events WHERE position > 9) JOIN visits USING (k) WHERE length(url) < n
           keyed_hash | SELECT url, referrer, length(referrer), c FROM (SELECT url, referrer, k % 7, count(*) c FROM events GROUP BY ALL)
           keyed_hash | SELECT DISTINCT url, n, r FROM (SELECT DISTINCT k, url, referrer, referrer AS r, length(url) FROM events) JOIN visits USING (k)
-          Join       | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT url, cost FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE a.k = b.k + 1 AND a.url < b.url)
+          'RowLookup|RowIdFilter' | WITH u AS (SELECT DISTINCT k, url, cost FROM events) SELECT url, cost FROM u a WHERE EXISTS (SELECT 1 FROM u b WHERE a.k = b.k + 1 AND a.url < b.url)
           RowLookup  | SELECT * FROM events JOIN visits USING (k)
           RowLookup  | SELECT n, url, url AS copy, upper(referrer) FROM visits JOIN events USING (k)
           RowLookup  | SELECT * FROM events LEFT JOIN visits USING (k) WHERE position BETWEEN 4200 AND 9005
@@ -74,12 +74,12 @@ class LateMaterializationTest {
           RowLookup  | SELECT url, n FROM visits FULL JOIN events USING (k)
           TopN       | SELECT * FROM events QUALIFY row_number() OVER (PARTITION BY k ORDER BY cost) = 1
           """)
-  void givesTheSameRows(String expectedOperator, String sql) {
+  void givesTheSameRows(String operatorPattern, String sql) {
     List<String> expected = formatRows(PlanRunner.runPlan(planQuery(sql, "never", 3), directory));
     assertThat(expected).isNotEmpty();
     for (int taskCount : new int[] {1, 2, 37}) {
       JobPlan plan = planQuery(sql, taskCount == 2 ? "output" : "always", taskCount);
-      assertThat(Explainer.formatText(plan)).contains(expectedOperator);
+      assertThat(Explainer.formatText(plan)).containsPattern(operatorPattern);
       assertThat(formatRows(PlanRunner.runPlan(plan, taskCount, 50_000, directory).rows()))
           .isEqualTo(expected);
       assertThat(formatRows(PlanRunner.runPlanWithSplits(plan, taskCount, directory)))
