@@ -32,6 +32,7 @@ A REST catalog gets a read at the submit, and a write between two reads after th
 - `lineal restore` declares a mismatch whenever it restores a part. That covers jobs without a counter, and a cancellation during an outage of the warehouse. After another tool's copy, the latter is the state of a crash before the cancellation, and remains a known issue.
 - A crash between a change and its mark leaves that change uncounted until the next leader repeats the step.
 - `LostCommits` stays. It compares a key's commit with its table, which also covers standalone runs, earlier releases, and the restore of one table.
+- `lineal restore` of a warehouse names the later jobs that have no mark, by comparing the state with its copy, and the acceptance marks them as lost.
 - `lineal restore` still copies later keys from transaction records into a restored state, so that the acceptance does not give them up.
 
 **Features that it meets.** `RandomRestoreTest` generates histories with restarts, a second cluster, expiry and cancellations, and restores either side with the command or by a copy. `RandomBackupTest` requires no mismatch after a complete restore of a backup under load, on files, S3 and a REST catalog.

@@ -81,12 +81,14 @@ final class CatalogJobs {
             "A pending job may omit its changes of the catalog: " + failure.getMessage());
   }
 
-  private static @Nullable String findChangedWarehouse(String attachment) {
+  static @Nullable String findChangedWarehouse(String attachment) {
     JobAttachment.ViewChanges changes = JobAttachment.decodeText(attachment).viewChanges();
     return changes == null ? null : resolveWarehouse(changes.warehouse());
   }
 
-  private static String resolveWarehouse(String warehouse) {
-    return TableLocations.resolveLinks(TableDefinition.parseDefinition(warehouse).path());
+  static String resolveWarehouse(String warehouse) {
+    // A catalog's URL may end with a slash.
+    return TableLocations.resolveLinks(TableDefinition.parseDefinition(warehouse).path())
+        .replaceFirst("/+$", "");
   }
 }

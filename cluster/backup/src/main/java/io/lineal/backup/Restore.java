@@ -217,6 +217,11 @@ public final class Restore {
     String warehouse = roots.get(Backup.WAREHOUSE);
     if (warehouse != null && warehouse.equals(getRoots().get(Backup.WAREHOUSE))) {
       new CatalogJobs(store, stateUri).deleteCatalogSteps(warehouse);
+      StateCounters.recordUncountedLosses(
+          store,
+          new StateLayout(stateUri),
+          new UncountedJobs(store, warehouse, new Sources(index.roots()), listOriginalUris())
+              .listLostJobIds(stateUri, Uris.resolveUri(backupUri, Backup.STATE)));
     }
   }
 
@@ -251,7 +256,7 @@ public final class Restore {
   }
 
   private void declareMismatch(String stateUri) {
-    store.putObject(StateCounters.getPartialRestoreUri(new StateLayout(stateUri)), List.of());
+    store.putIfAbsent(StateCounters.getPartialRestoreUri(new StateLayout(stateUri)), new byte[0]);
     System.getLogger(Restore.class.getName())
         .log(
             System.Logger.Level.WARNING,

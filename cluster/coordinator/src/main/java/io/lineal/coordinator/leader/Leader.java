@@ -194,7 +194,7 @@ public final class Leader implements AutoCloseable {
     startLoop(this::runEventLoop);
     startLoop(logWriter::runLoop);
     startLoop(splitManifests::runSweeps);
-    mismatches.startComparisons();
+    mismatches.startComparisons(this::recordMissingMount);
   }
 
   public long getEpoch() {

@@ -100,10 +100,15 @@ public final class Mismatches {
     return Set.copyOf(warehousesByHeldJobId.keySet());
   }
 
-  /** Compares until the held jobs are released, also by the return of a missing directory. */
-  public void startComparisons() {
+  /**
+   * Compares until the held jobs are released, also by the return of a missing directory.
+   *
+   * @param outageListener gets each directory that this leader cannot read, because a held job sends
+   *     no write whose failure would let a standby take over
+   */
+  public void startComparisons(Consumer<String> outageListener) {
     for (String warehouse : Set.copyOf(warehousesByHeldJobId.values())) {
-      var _ = startTask(warehouse, () -> tryReleaseJobs(warehouse));
+      var _ = startTask(warehouse, () -> tryReleaseJobs(warehouse, outageListener));
     }
   }
 
@@ -153,7 +158,8 @@ public final class Mismatches {
     try {
       mismatches = isCluster ? findMismatches(readWarehouse(attachment)) : List.of();
     } catch (LinealException e) {
-      if (!isKnown) {
+      // After another error the credentials may cover only the job's tables.
+      if (!isKnown && e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
         throw e;
       }
       Threads.logFailure(e);
@@ -176,6 +182,7 @@ public final class Mismatches {
     List<Mismatch> mismatches =
         collectMismatches(defaultWarehouse, counter -> counter.acceptMismatches(this::markLostJob));
     if (isPartlyRestored()) {
+      state.listUncountedLosses().forEach(this::markLostJob);
       store.deleteObjects(List.of(StateCounters.getPartialRestoreUri(layout)));
     }
     mismatches.forEach(
@@ -232,9 +239,18 @@ public final class Mismatches {
     return mismatches;
   }
 
-  private boolean tryReleaseJobs(String warehouse) {
+  private boolean tryReleaseJobs(String warehouse, Consumer<String> outageListener) {
     List<String> jobIds = listHeldJobIds(warehouse);
-    List<Mismatch> mismatches = jobIds.isEmpty() ? List.of() : findMismatches(warehouse);
+    if (jobIds.isEmpty()) {
+      return true;
+    }
+    List<Mismatch> mismatches = tryCompareCounter(warehouse);
+    if (mismatches == null) {
+      if (!warehouse.equals(NO_WAREHOUSE) && !CatalogRegistry.isCatalogUrl(warehouse)) {
+        outageListener.accept(warehouse);
+      }
+      return false;
+    }
     if (!mismatches.isEmpty()) {
       String message =
           "%s, so the job commits nothing until an operator decides. %s."
@@ -252,6 +268,26 @@ public final class Mismatches {
     return true;
   }
 
+  /** Returns null while the marks of {@code warehouse} are unreadable, and may return. */
+  private @Nullable List<Mismatch> tryCompareCounter(String warehouse) {
+    try {
+      // This precedes the comparison, which would miss a mount between the two.
+      boolean isUnmounted = hasConfirmedMarks(warehouse) && VolumeGuard.resemblesMountPoint(warehouse);
+      List<Mismatch> mismatches = findMismatches(warehouse);
+      return isUnmounted && mismatches.isEmpty() ? null : mismatches;
+    } catch (LinealException e) {
+      logCounterFailure(e);
+      // Credentials that have never stored a mark may cover only the job's tables.
+      return e.getCode() == ErrorCode.STORE_UNAVAILABLE || hasConfirmedMarks(warehouse)
+          ? null
+          : List.of();
+    }
+  }
+
+  private boolean hasConfirmedMarks(String warehouse) {
+    return !state.listConfirmedMarks(warehouse).isEmpty();
+  }
+
   private List<String> listHeldJobIds(String warehouse) {
     return List.copyOf(Maps.filterValues(warehousesByHeldJobId, warehouse::equals).keySet());
   }
@@ -260,20 +296,11 @@ public final class Mismatches {
     if (isPartlyRestored()) {
       return List.of(createPartialRestore());
     }
-    try {
-      return openCounter(warehouse).map(WarehouseCounter::findMismatches).orElse(List.of());
-    } catch (LinealException e) {
-      if (e.getCode() == ErrorCode.STORE_UNAVAILABLE) {
-        throw e;
-      }
-      // For example, the credentials cover only the job's tables.
-      Threads.logFailure(e);
-      return List.of();
-    }
+    return openCounter(warehouse).map(WarehouseCounter::findMismatches).orElse(List.of());
   }
 
-  private static Mismatch createPartialRestore() {
-    return new Mismatch(Mismatch.Kind.PARTIAL_RESTORE, null, List.of(), List.of());
+  private Mismatch createPartialRestore() {
+    return new Mismatch(Mismatch.Kind.PARTIAL_RESTORE, null, state.listUncountedLosses(), List.of());
   }
 
   private boolean isPartlyRestored() {
@@ -328,10 +355,14 @@ public final class Mismatches {
     try {
       return attempt.getAsBoolean();
     } catch (LinealException e) {
-      LOGGER.log(
-          System.Logger.Level.WARNING, "Cannot use the counter of a warehouse: " + e.getMessage());
+      logCounterFailure(e);
       return e.getCode() != ErrorCode.STORE_UNAVAILABLE;
     }
+  }
+
+  private static void logCounterFailure(LinealException failure) {
+    LOGGER.log(
+        System.Logger.Level.WARNING, "Cannot use the counter of a warehouse: " + failure.getMessage());
   }
 
   /** Returns no counter if the catalog cannot store one. Two threads may both read the state. */

@@ -14,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,25 @@ public final class StateCounters {
   /** Returns the object by which {@code lineal restore} declares a mismatch for all jobs. */
   public static String getPartialRestoreUri(StateLayout layout) {
     return Uris.resolveUri(layout.getCounterDirectory(), "partial-restore");
+  }
+
+  /** Names the jobs that the acceptance marks as lost. A later restore replaces them. */
+  public static void recordUncountedLosses(Store store, StateLayout layout, List<String> jobIds) {
+    store.putObject(
+        getPartialRestoreUri(layout), List.of(StandardCharsets.UTF_8.encode(String.join("\n", jobIds))));
+  }
+
+  List<String> listUncountedLosses() {
+    byte[] content = store.readObject(getPartialRestoreUri(layout));
+    return content == null ? List.of() : new String(content, StandardCharsets.UTF_8).lines().toList();
+  }
+
+  /** Returns the jobs that have a confirmed mark in any warehouse. */
+  public static Set<String> listCountedJobIds(Store store, StateLayout layout) {
+    String directoryUri = Uris.resolveUri(layout.getCounterDirectory(), "marks");
+    return parseMarks(store.listObjects(directoryUri).stream()).stream()
+        .map(CounterMark::jobId)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the next mark. The state then has all that {@link #isInHistory} needs for it. */

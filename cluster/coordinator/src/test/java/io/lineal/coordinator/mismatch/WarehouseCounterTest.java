@@ -11,6 +11,8 @@ import io.lineal.storage.MemoryStore;
 import io.lineal.storage.Store;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.table.catalog.CounterMarks;
+import io.lineal.testsupport.KnownIssue;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -81,6 +83,26 @@ class WarehouseCounterTest {
         .containsExactly(Mismatch.Kind.OLDER_WAREHOUSE);
     assertThat(lostJobIds).containsExactly("lost");
     assertThat(startTerm(retainedCount).counter().findMismatches()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      category = KnownIssue.Category.FAILURE,
+      trigger =
+          "A REST catalog replaces all properties of a namespace without a lock, and another cluster or engine updates those of the default namespace during a job's [counter update](operations.md#mismatches)",
+      effect =
+          "Keys wait after a false `OLDER_WAREHOUSE`, and that job's key then fails with `COMMIT_CONFLICT`. Give each cluster its own `?namespace=`")
+  @ExpectedToFail(
+      value = "The properties are those of a restore to the time before the mark",
+      withExceptions = AssertionError.class)
+  void staleUpdateOfAnotherWriterIsNoMismatch() {
+    Term leader = startTerm(4);
+    Set<String> staleNames = Set.copyOf(names);
+    runJob(leader, "job");
+
+    names.retainAll(staleNames);
+
+    assertThat(leader.counter().findMismatches()).isEmpty();
   }
 
   @Test

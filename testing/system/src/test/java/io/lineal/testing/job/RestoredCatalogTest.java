@@ -11,6 +11,12 @@ import io.lineal.storage.Uris;
 import io.lineal.table.catalog.rest.RestCatalogClient;
 import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.Schema;
@@ -45,6 +51,86 @@ class RestoredCatalogTest {
     fixture.roots.put(Backup.INCLUDE_PREFIX + 1, getUri("tables"));
     fixture.startCluster();
     fixture.runJob("CREATE TABLE t AS SELECT 1 AS id");
+  }
+
+  /** The default namespace of a URL without options is missing, so these jobs have no marks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyWithoutACounterReportsOnlyTheChangesOfTheRestoredCatalog(boolean restoresLaterBackup)
+      throws Exception {
+    fixture.stopCluster();
+    fixture.roots.put(Backup.WAREHOUSE, catalog.getUrl());
+    fixture.startCluster();
+    String earlierSql = "CREATE NAMESPACE earlier";
+    fixture.waitForSuccess(fixture.submitJob(earlierSql, earlierSql));
+    String backupUri = fixture.createBackup((_, _) -> {});
+    List<String> scripts =
+        List.of(
+            "CREATE NAMESPACE n",
+            "CREATE TABLE analytics.w AS SELECT 1 AS id",
+            "ALTER TABLE analytics.t RENAME TO analytics.u");
+    scripts.forEach(sql -> fixture.waitForSuccess(fixture.submitJob(sql, sql)));
+    String laterBackupUri = fixture.createBackup((_, _) -> {});
+
+    for (String uri : List.of(backupUri, restoresLaterBackup ? laterBackupUri : backupUri)) {
+      fixture.stopCluster();
+      BackupFixture.emptyNamespace(catalog, RestCatalogServer.NAMESPACE);
+      fixture.restoreBackup(uri, Backup.WAREHOUSE);
+    }
+    fixture.startCluster();
+    fixture.acceptMismatches();
+
+    for (String sql : scripts) {
+      if (restoresLaterBackup) {
+        assertThat(fixture.submitJob(sql, sql).attached()).isTrue();
+      } else {
+        assertThatThrownBy(() -> fixture.submitJob(sql, sql)).hasMessageContaining("was restored");
+      }
+    }
+    assertThat(fixture.submitJob(earlierSql, earlierSql).attached()).isTrue();
+  }
+
+  @Test
+  void cancelledJobWaitsAfterTheCatalogHasDeniedTheComparison() throws Exception {
+    fixture.stopCluster();
+    fixture.startCoordinator();
+    String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
+    String backupUri = fixture.createBackup((_, _) -> {});
+    fixture.getService().cancelJob(jobId);
+    fixture.copyFromBackup(backupUri, Backup.STATE);
+    AtomicBoolean isDenied = new AtomicBoolean(true);
+    catalog.setGate(
+        request ->
+            request.path().endsWith("/namespaces/analytics") && isDenied.getAndSet(false) ? 403 : 0);
+
+    fixture.startCluster();
+
+    assertThat(fixture.cancelSuspendedJob(jobId).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(isDenied).isFalse();
+    assertThat(fixture.queryRows("SELECT id FROM t")).isEqualTo("[[1]]");
+  }
+
+  /** A catalog that reads and replaces all properties would lose one of two concurrent updates. */
+  @Test
+  void concurrentKeysUpdateThePropertiesOneAtATime() {
+    AtomicInteger runningCount = new AtomicInteger();
+    List<Integer> runningCounts = new CopyOnWriteArrayList<>();
+    catalog.setGate(
+        request -> {
+          if (request.path().endsWith("/properties")) {
+            runningCounts.add(runningCount.incrementAndGet());
+            LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+            runningCount.decrementAndGet();
+          }
+          return 0;
+        });
+
+    IntStream.range(0, 4)
+        .mapToObj(index -> fixture.submitJob("CREATE NAMESPACE n" + index, "key-" + index))
+        .toList()
+        .forEach(fixture::waitForSuccess);
+
+    assertThat(runningCounts).containsOnly(1);
   }
 
   @Test

@@ -63,6 +63,23 @@ class RestoredProgressTest {
   }
 
   @Test
+  void jobWithoutACounterFindsItsLostTable() throws Exception {
+    startCluster(true);
+    fixture.roots.put(Backup.WAREHOUSE, catalog.getUrl());
+    String backupUri = fixture.createBackup((_, _) -> {});
+    JobStatus job =
+        interruptJob(
+            "CREATE TABLE analytics.w AS SELECT 2 AS id; CREATE OR REPLACE VIEW analytics.live AS SELECT 1 AS a",
+            "/views/live");
+
+    restoreWarehouse(backupUri);
+    acceptAfterSuspension(job);
+
+    assertThat(waitForJob(job).errorCode()).isEqualTo(ErrorCode.COMMIT_CONFLICT);
+    assertThat(fixture.queryRows("SELECT * FROM analytics.live")).isEqualTo("[[blue]]");
+  }
+
+  @Test
   void jobFindsItsLostTableAfterABackupWithoutTheState() throws Exception {
     assertConflictAfterBackupWithoutState(
         "CREATE TABLE w AS SELECT 2 AS id; CREATE OR REPLACE VIEW live AS SELECT 1 AS a");

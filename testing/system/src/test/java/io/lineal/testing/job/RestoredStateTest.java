@@ -13,6 +13,7 @@ import io.lineal.testing.faults.workload.FunctionJars;
 import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -324,6 +325,25 @@ class RestoredStateTest {
     Files.move(movedDirectory, unavailableDirectory);
 
     return restoreAndCancel(backupUri, jobId);
+  }
+
+  @Test
+  void cancelledJobWaitsIfItsWarehouseIsMountedAfterTheLeaderHasStarted() throws Exception {
+    String jobId = fixture.submitJob("INSERT OVERWRITE t SELECT 0", null).jobId();
+    String backupUri = createBackup();
+    fixture.getService().cancelJob(jobId);
+    fixture.copyFromBackup(backupUri, Backup.STATE);
+    Path warehouse = directory.resolve("warehouse");
+    Path disk = Files.move(warehouse, directory.resolve("disk"));
+    Files.createDirectory(warehouse);
+    fixture.startCluster();
+    // The leader has begun its comparison before it runs this query.
+    assertThat(fixture.queryRows("SELECT 1")).isEqualTo("[[1]]");
+
+    Files.move(disk, warehouse, StandardCopyOption.ATOMIC_MOVE);
+
+    assertThat(fixture.cancelSuspendedJob(jobId).state()).isEqualTo(JobState.CANCELLED);
+    assertThat(fixture.queryRows("SELECT sum(id) FROM t")).isEqualTo("[[1]]");
   }
 
   @Test

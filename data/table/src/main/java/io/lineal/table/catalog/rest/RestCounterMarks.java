@@ -30,9 +30,12 @@ record RestCounterMarks(String namespaceUrl) implements CounterMarks {
         .collect(Collectors.toSet());
   }
 
-  /** Properties are optional for a catalog, which may answer the request and ignore them. */
+  /**
+   * Properties are optional for a catalog, which may answer the request and ignore them. It may also
+   * read and replace all of them without a lock, so that one of two concurrent updates is lost.
+   */
   @Override
-  public void updateNames(Collection<String> addedNames, Collection<String> removedNames) {
+  public synchronized void updateNames(Collection<String> addedNames, Collection<String> removedNames) {
     var _ =
         OptionalRequests.sendRequest(
             namespaceUrl,
