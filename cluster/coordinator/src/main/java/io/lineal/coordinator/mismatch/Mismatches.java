@@ -103,8 +103,8 @@ public final class Mismatches {
   /**
    * Compares until the held jobs are released, also by the return of a missing directory.
    *
-   * @param outageListener gets each directory that this leader cannot read, because a held job sends
-   *     no write whose failure would let a standby take over
+   * @param outageListener gets each directory that this leader cannot read, because a held job
+   *     sends no write whose failure would let a standby take over
    */
   public void startComparisons(Consumer<String> outageListener) {
     for (String warehouse : Set.copyOf(warehousesByHeldJobId.values())) {
@@ -272,7 +272,8 @@ public final class Mismatches {
   private @Nullable List<Mismatch> tryCompareCounter(String warehouse) {
     try {
       // This precedes the comparison, which would miss a mount between the two.
-      boolean isUnmounted = hasConfirmedMarks(warehouse) && VolumeGuard.resemblesMountPoint(warehouse);
+      boolean isUnmounted =
+          hasConfirmedMarks(warehouse) && VolumeGuard.resemblesMountPoint(warehouse);
       List<Mismatch> mismatches = findMismatches(warehouse);
       return isUnmounted && mismatches.isEmpty() ? null : mismatches;
     } catch (LinealException e) {
@@ -300,7 +301,8 @@ public final class Mismatches {
   }
 
   private Mismatch createPartialRestore() {
-    return new Mismatch(Mismatch.Kind.PARTIAL_RESTORE, null, state.listUncountedLosses(), List.of());
+    return new Mismatch(
+        Mismatch.Kind.PARTIAL_RESTORE, null, state.listUncountedLosses(), List.of());
   }
 
   private boolean isPartlyRestored() {
@@ -362,7 +364,8 @@ public final class Mismatches {
 
   private static void logCounterFailure(LinealException failure) {
     LOGGER.log(
-        System.Logger.Level.WARNING, "Cannot use the counter of a warehouse: " + failure.getMessage());
+        System.Logger.Level.WARNING,
+        "Cannot use the counter of a warehouse: " + failure.getMessage());
   }
 
   /** Returns no counter if the catalog cannot store one. Two threads may both read the state. */

@@ -44,12 +44,15 @@ public final class StateCounters {
   /** Names the jobs that the acceptance marks as lost. A later restore replaces them. */
   public static void recordUncountedLosses(Store store, StateLayout layout, List<String> jobIds) {
     store.putObject(
-        getPartialRestoreUri(layout), List.of(StandardCharsets.UTF_8.encode(String.join("\n", jobIds))));
+        getPartialRestoreUri(layout),
+        List.of(StandardCharsets.UTF_8.encode(String.join("\n", jobIds))));
   }
 
   List<String> listUncountedLosses() {
     byte[] content = store.readObject(getPartialRestoreUri(layout));
-    return content == null ? List.of() : new String(content, StandardCharsets.UTF_8).lines().toList();
+    return content == null
+        ? List.of()
+        : new String(content, StandardCharsets.UTF_8).lines().toList();
   }
 
   /** Returns the jobs that have a confirmed mark in any warehouse. */

@@ -12,7 +12,6 @@ import io.lineal.storage.Store;
 import io.lineal.storage.log.FencedLog;
 import io.lineal.table.catalog.CounterMarks;
 import io.lineal.testsupport.KnownIssue;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -24,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs counters on a real log, with a warehouse whose requests fail or apply late. */
 class WarehouseCounterTest {

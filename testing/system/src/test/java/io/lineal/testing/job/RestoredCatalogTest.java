@@ -12,13 +12,13 @@ import io.lineal.table.catalog.rest.RestCatalogClient;
 import io.lineal.testsupport.KnownIssue;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -101,7 +101,9 @@ class RestoredCatalogTest {
     AtomicBoolean isDenied = new AtomicBoolean(true);
     catalog.setGate(
         request ->
-            request.path().endsWith("/namespaces/analytics") && isDenied.getAndSet(false) ? 403 : 0);
+            request.path().endsWith("/namespaces/analytics") && isDenied.getAndSet(false)
+                ? 403
+                : 0);
 
     fixture.startCluster();
 

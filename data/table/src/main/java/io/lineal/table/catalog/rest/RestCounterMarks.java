@@ -31,11 +31,13 @@ record RestCounterMarks(String namespaceUrl) implements CounterMarks {
   }
 
   /**
-   * Properties are optional for a catalog, which may answer the request and ignore them. It may also
-   * read and replace all of them without a lock, so that one of two concurrent updates is lost.
+   * Properties are optional for a catalog, which may answer the request and ignore them. It may
+   * also read and replace all of them without a lock, so that one of two concurrent updates is
+   * lost.
    */
   @Override
-  public synchronized void updateNames(Collection<String> addedNames, Collection<String> removedNames) {
+  public synchronized void updateNames(
+      Collection<String> addedNames, Collection<String> removedNames) {
     var _ =
         OptionalRequests.sendRequest(
             namespaceUrl,
