@@ -94,6 +94,18 @@ class DrawInputTest(SessionTest):
                      ids.groupBy(F.col("id") % 50, is_selected()).count()]:
             self.assertEqual(read_rows(add_draw(rows)), read_rows(add_draw(rows)))
 
+    def test_a_use_of_a_dropped_column_changes_no_draw(self):
+        is_selected = F.udf(lambda: uuid.uuid4().int % 2 == 0, "boolean").asNondeterministic()
+        ids = self.spark.range(200).withColumn("half", F.col("id") % 2).where("half >= 0").select("id")
+        selected = ids.where(is_selected())
+        rows = read_rows(add_draw(selected))
+        self.assertEqual(read_rows(add_draw(selected).where("half >= 0")), rows)
+        self.assertEqual(read_rows(add_draw(selected.where("half = 0"))), [row for row in rows if row[0] % 2 == 0])
+        self.assertEqual([tuple(row) for row in add_draw(selected).orderBy("half", "id").collect()],
+                         sorted(rows, key=lambda row: (row[0] % 2, row[0])))
+        ids.cache()
+        self.assertEqual(read_rows(add_draw(selected)), rows)
+
     def test_both_sides_of_a_join_have_the_random_values_below_the_function(self):
         random_id = F.expr("bigint(rand() * 1e15)").alias("id")
         self.spark.sql("CREATE TEMP VIEW ids AS SELECT bigint(rand() * 1e15) AS id FROM range(100)")
@@ -132,6 +144,31 @@ class DrawInputTest(SessionTest):
             drawn = drawn.join(rows.where("id < 2"), "id", "semi") if is_joined else drawn
             with concurrent.futures.ThreadPoolExecutor(1) as pool:
                 result = pool.submit(drawn.where("draw < 1").select("id", "day").writeTo("source").overwritePartitions)
+                try:
+                    wait_until(lambda: blocked_path.exists() or result.done())
+                    other.sql(f"INSERT INTO source VALUES (100 + {index}, {appended_day})")
+                finally:
+                    release_path.touch()
+                self.assertEqual("COMMIT_CONFLICT" in str(result.exception()), appended_day == 1, result.exception())
+        self.assertEqual(read_rows(self.spark.table("source").select("id").where("id >= 100")), [(100,), (101,), (102,)])
+
+    def test_an_overwrite_conflicts_with_an_append_while_its_action_stores_a_split_or_cache(self):
+        other = self.create_session()
+        self.spark.sql("CREATE TABLE source PARTITIONED BY (day) AS SELECT id, 1 AS day FROM range(3)")
+        cases = [(1, lambda rows: rows.randomSplit([1.0, 1e-9], 1)[0]), (1, lambda rows: rows.cache()), (2, lambda rows: rows.cache())]
+        for index, (appended_day, store_rows) in enumerate(cases):
+            blocked_path, release_path = self.directory / f"blocked-{index}", self.directory / f"release-{index}"
+
+            @F.udf("long")
+            def wait_for_release(value):
+                blocked_path.touch()
+                while not release_path.exists():
+                    time.sleep(0.01)
+                return value
+
+            rows = store_rows(self.spark.table("source").where("day = 1").select(wait_for_release("id").alias("id"), "day"))
+            with concurrent.futures.ThreadPoolExecutor(1) as pool:
+                result = pool.submit(rows.writeTo("source").overwritePartitions)
                 try:
                     wait_until(lambda: blocked_path.exists() or result.done())
                     other.sql(f"INSERT INTO source VALUES (100 + {index}, {appended_day})")

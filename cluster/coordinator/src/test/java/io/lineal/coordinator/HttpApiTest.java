@@ -214,6 +214,7 @@ class HttpApiTest {
       POST   | /api/v1/jobs             | {"sql":"a","jars":["/no/such.jar"]}| 400 | does not exist
       POST   | /api/v1/jobs             | {"sql":"a","submission_key":""}    | 400 | expected 1 to
       POST   | /api/v1/explain?format=x | {"sql":"SELECT 1"}                 | 400 | expected text or json
+      POST   | /api/v1/session          | {"sql":"SELECT 1"}                 | 400 | submit others as a job
       GET    | /api/v1/jobs?limit=-1    | ``                                 | 400 | expected an integer
       GET    | /api/v1/jobs?before=%FF  | ``                                 | 400 | percent-encoded
       GET    | /api/v2/jobs             | ``                                 | 404 | Unknown path
@@ -226,6 +227,21 @@ class HttpApiTest {
     HttpResponse<String> response = sendRequest(leader, method, path, body);
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
     assertThat(response.body()).contains("INVALID_ARGUMENT", expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTC, nowhere", "kind\\\":\\\"INT\\\", kind\\\":null", "[\\\"a\\\"], [null]", "[\\\"a\\\"], []"})
+  void refusesASessionWithAMalformedView(String validText, String invalidText) throws Exception {
+    String request =
+        sendRequest(
+                leader, "POST", "/api/v1/session", "{\"sql\":\"CREATE TEMP VIEW v AS SELECT 1 AS a\"}")
+            .body();
+    assertThat(sendRequest(leader, "POST", "/api/v1/session", request).statusCode()).isEqualTo(200);
+
+    assertThat(
+            sendRequest(leader, "POST", "/api/v1/session", request.replace(validText, invalidText))
+                .body())
+        .contains("INVALID_ARGUMENT", "The field session is invalid");
   }
 
   @ParameterizedTest

@@ -24,7 +24,6 @@ import io.lineal.planner.Planner;
 import io.lineal.planner.ScriptAnalysis;
 import io.lineal.planner.explain.Explainer;
 import io.lineal.planner.parser.ScriptSettings;
-import io.lineal.planner.session.CacheUsage;
 import io.lineal.planner.session.ClientSession;
 import io.lineal.planner.session.SessionState;
 import io.lineal.planner.stage.PlanLimits;
@@ -173,7 +172,7 @@ public final class JobPlanner {
    * Resolves the names and types of a script, and changes nothing.
    *
    * @param isPreparation whether the action's jobs follow, and must read the versions in the keys
-   *     of draw inputs
+   *     of draw inputs, and none later than its caches
    */
   public ScriptAnalysis analyzeScript(
       JobRequest request, SessionState session, boolean isPreparation) {
@@ -193,9 +192,8 @@ public final class JobPlanner {
                   functions ->
                       ScriptAnalysis.analyzeScript(
                           request.sql(), state, catalog, functions, context));
-          CacheUsage.Missing missing = analysis.cacheUsage().missing();
           if (isPreparation
-              && ((missing != null && missing.isDrawInput()) || state.caches().hasDrawInput())) {
+              && (analysis.cacheUsage().missing() != null || state.caches().hasDrawInput())) {
             getSharedInputs().pinVersions(tables.describePinnedVersions());
           }
           return analysis;

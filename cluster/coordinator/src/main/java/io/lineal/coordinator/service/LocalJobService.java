@@ -156,6 +156,7 @@ public final class LocalJobService implements SessionJobService {
   @Override
   public JobRequest updateSession(JobRequest request) {
     SessionState state = analyzeScript(request, JobPlanner.NO_SESSION).session();
+    ClientSession.checkScript(request.sql(), request.parameters(), request.session());
     return request
         .withSql("")
         .withSettings(state.settings().values())

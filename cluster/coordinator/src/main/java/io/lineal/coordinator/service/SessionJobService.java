@@ -39,7 +39,9 @@ public interface SessionJobService extends JobService {
   /** Resolves names and types without a job. */
   ScriptAnalysis analyzeScript(JobRequest request, SessionState session);
 
-  /** Like {@link #analyzeScript}, and pins the versions of draw inputs for the action's jobs. */
+  /**
+   * Like {@link #analyzeScript}, and pins the source versions of stored rows for the action's jobs.
+   */
   ScriptAnalysis prepareScript(JobRequest request, SessionState session);
 
   /** Returns the plan that a submit at {@code submitTime} would get. */

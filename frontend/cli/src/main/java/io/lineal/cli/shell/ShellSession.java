@@ -12,16 +12,12 @@ import io.lineal.core.error.LinealException;
 import io.lineal.core.task.Cancellation;
 import io.lineal.planner.parser.ScriptNotices;
 import io.lineal.planner.parser.ScriptParser;
-import io.lineal.planner.parser.ScriptSettings;
 import io.lineal.planner.parser.Statement;
-import io.lineal.planner.parser.TableStatement;
-import io.lineal.planner.parser.ViewStatement;
 import io.lineal.planner.session.ClientSession;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -114,7 +110,8 @@ public final class ShellSession {
     if (statements.isEmpty()) {
       return null;
     }
-    if (statements.size() == 1 && isSessionStatement(statements.getFirst())) {
+    if (statements.size() == 1
+        && ClientSession.isSessionStatement(statements.getFirst(), listViewNames())) {
       template = sendRequest(sql, service::updateSession);
       return null;
     }
@@ -131,23 +128,8 @@ public final class ShellSession {
                 }));
   }
 
-  private boolean isSessionStatement(Statement statement) {
-    return switch (statement) {
-      case Statement.CreateView _ -> true;
-      case ViewStatement.Drop _, TableStatement.Drop _ ->
-          listViewNames()
-              .contains(
-                  String.join(".", ((Statement.Definition) statement).name().names)
-                      .toLowerCase(Locale.ROOT));
-      default -> ScriptSettings.isPreamble(statement);
-    };
-  }
-
   private Set<String> listViewNames() {
-    String session = template.session();
-    return session == null
-        ? Set.of()
-        : ClientSession.decodeState(session).temporaryViews().keySet();
+    return ClientSession.listViewNames(template.session());
   }
 
   private static boolean needsScript(Statement statement) {

@@ -43,7 +43,7 @@ record CacheFiller(Operation operation) {
                   .missing()
               : null;
       if (missing == null) {
-        return state;
+        return state.withCaches(state.caches().withFilledKeys(operation.filledCacheKeys));
       }
       // A cache copies the stored draw inputs, so that it changes no draw above it.
       if (!missing.isDrawInput() && drawInputKeys.addAll(listStoredDrawInputs(record))) {
@@ -57,6 +57,7 @@ record CacheFiller(Operation operation) {
                       missing.key(), CacheEntry.createEmpty(CacheEntry.Kind.DRAW_INPUT, "", null)));
         }
       } else {
+        operation.filledCacheKeys.add(missing.key());
         fillEntry(
             sql, state, Objects.requireNonNull(record.caches().get(missing.key())).id(), missing);
       }

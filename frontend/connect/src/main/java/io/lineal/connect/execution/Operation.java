@@ -16,6 +16,7 @@ import io.lineal.planner.session.SessionState;
 import io.lineal.table.planning.SharedInputs;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -41,6 +42,7 @@ final class Operation implements QueryRunner {
   final OperationLog log;
   private final Listings listings;
   final SharedInputs inputs;
+  final Set<String> filledCacheKeys = new HashSet<>();
   private volatile boolean isInterrupted;
 
   Operation(SessionJobService jobs, Session session, String key) {

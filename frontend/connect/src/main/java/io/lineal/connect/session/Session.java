@@ -136,7 +136,8 @@ public record Session(SessionStore store, String id, String key, String serverId
             new CacheState(
                 Digests.computeDigest(request.warehouse() + " " + new TreeMap<>(request.tables())),
                 entries,
-                null));
+                null,
+                Set.of()));
   }
 
   /** Returns the defaults, overridden by what the client has set. */

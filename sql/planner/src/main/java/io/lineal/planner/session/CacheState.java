@@ -1,8 +1,10 @@
 package io.lineal.planner.session;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lineal.core.table.ColumnDescription;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scope is part of a table's key, because the session can change its warehouse
  * @param targetKey if set, the job does not run its script, but only stores this relation of it
+ * @param filledKeys the entries that the job's own action has stored
  */
-public record CacheState(String scope, Map<String, Entry> entries, @Nullable String targetKey) {
-  public static final CacheState EMPTY = new CacheState("", Map.of(), null);
+public record CacheState(
+    String scope,
+    Map<String, Entry> entries,
+    @Nullable String targetKey,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<String> filledKeys) {
+  public static final CacheState EMPTY = new CacheState("", Map.of(), null, Set.of());
+
+  public CacheState {
+    filledKeys = Set.copyOf(Objects.requireNonNullElse(filledKeys, Set.of()));
+  }
 
   /**
    * @param layout null until the table at {@code location} has the rows
@@ -87,6 +98,10 @@ public record CacheState(String scope, Map<String, Entry> entries, @Nullable Str
   }
 
   public CacheState withTarget(String key) {
-    return new CacheState(scope, entries, key);
+    return new CacheState(scope, entries, key, filledKeys);
+  }
+
+  public CacheState withFilledKeys(Set<String> keys) {
+    return new CacheState(scope, entries, targetKey, keys);
   }
 }

@@ -2,6 +2,7 @@ package io.lineal.planner.analyzer.query;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import io.lineal.core.error.ErrorCode;
 import io.lineal.core.error.LinealException;
 import io.lineal.core.expression.Expression.ColumnReference;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -112,11 +112,19 @@ public final class CachedRelations {
     if (state.entries().keySet().stream().anyMatch(key -> key.startsWith(prefix))) {
       String key = drawInputs.formatKey(id, original, context);
       if (isCached(key)) {
-        Relation stored = substituteRows(key, original.relation(), node, context);
-        if (Objects.requireNonNull(state.entries().get(key)).layout() != null) {
-          sourceReads.addStoredRows(stored.plan(), original.getPlan());
+        CacheState.Entry entry = Objects.requireNonNull(state.entries().get(key));
+        if (entry.layout() == null) {
+          unstored.add(new Unstored(key, DroppedColumns.appendColumns(original)));
+          return original;
         }
-        return new FrameRows(stored);
+        FrameRows stored =
+            DroppedColumns.restoreColumns(
+                readTable(
+                    entry.location(), entry.layout(), List.of(original.getPlan()), node, context),
+                original);
+        sourceReads.addStoredRows(stored.getPlan(), original.getPlan(), true);
+        return new FrameRows(
+            replaceColumns(original.relation(), stored.relation(), node), stored.dropped());
       }
     }
     drawInputs.addCandidate(id, original);
@@ -136,6 +144,13 @@ public final class CachedRelations {
     }
     Relation stored =
         readTable(entry.location(), entry.layout(), List.of(original.plan()), node, context);
+    if (state.filledKeys().contains(key)) {
+      sourceReads.addStoredRows(stored.plan(), original.plan(), false);
+    }
+    return replaceColumns(original, stored, node);
+  }
+
+  private static Relation replaceColumns(Relation original, Relation stored, SqlNode node) {
     List<NamedColumn> columns = original.namedColumns();
     // The hidden file names are stored only if the action that filled the cache could read them.
     if (columns.size() != stored.namedColumns().size()) {
@@ -146,11 +161,6 @@ public final class CachedRelations {
               Lists.filter(
                   stored.namedColumns(), column -> !column.name().equals(FileNameTable.CALL_TEXT)));
     }
-    return replaceColumns(new Relation(original.plan(), columns), stored, node);
-  }
-
-  private static Relation replaceColumns(Relation original, Relation stored, SqlNode node) {
-    List<NamedColumn> columns = original.namedColumns();
     List<ColumnReference> storedColumns = stored.getColumns();
     List<String> expected = Lists.map(stored.namedColumns(), CachedRelations::formatColumn);
     List<String> actual = Lists.map(columns, CachedRelations::formatColumn);
@@ -164,9 +174,7 @@ public final class CachedRelations {
         original.plan() instanceof LogicalNode.BroadcastHint
             ? new LogicalNode.BroadcastHint(stored.plan())
             : stored.plan(),
-        IntStream.range(0, columns.size())
-            .mapToObj(i -> columns.get(i).withColumn(storedColumns.get(i)))
-            .toList());
+        Streams.zip(columns.stream(), storedColumns.stream(), NamedColumn::withColumn).toList());
   }
 
   public Relation readCheckpoint(String key, SqlNode node, QueryContext context) {
@@ -190,7 +198,8 @@ public final class CachedRelations {
     Unstored next =
         input != null
             ? new Unstored(
-                drawInputs.formatKey(input.id(), input.rows(), context), input.rows().relation())
+                drawInputs.formatKey(input.id(), input.rows(), context),
+                DroppedColumns.appendColumns(input.rows()))
             : unstored.stream().findFirst().orElse(null);
     if (next == null) {
       return new CacheUsage(null, names, resultSources);
@@ -216,7 +225,7 @@ public final class CachedRelations {
   /** Returns outputs that only scan the tables from which {@code writes} have stored rows. */
   public List<QueryOutput> createSourceReads(List<QueryOutput> writes) {
     return Lists.map(
-        sourceReads.listReads(Lists.map(writes, QueryOutput::plan)),
+        sourceReads.listReads(writes),
         plan ->
             new QueryOutput(
                 plan, List.of(), new StageOutput.Discard(), writes.getFirst().commitGroup()));

@@ -14,7 +14,6 @@ import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.SharedRead;
 import io.lineal.planner.logical.Plans;
-import io.lineal.planner.logical.RowOrder;
 import io.lineal.planner.logical.SeededCalls;
 import io.lineal.planner.logical.SharedPlan;
 import io.lineal.planner.session.CacheUsage;
@@ -96,13 +95,13 @@ final class DrawInputs {
     for (int index = 0; index < candidates.size() && !callIds.isEmpty(); index++) {
       Candidate function = candidates.get(index);
       List<LogicalNode> plans = List.of(function.rows().getPlan());
-      if (!Collections.disjoint(callIds, findVaryingCalls(plans)) && isStorable(function, nodes)) {
+      if (!Collections.disjoint(callIds, findVaryingCalls(plans)) && isStorable(function)) {
         Set<ColumnReference> columns =
             Set.copyOf(Lists.flatMap(Plans.listAllNodes(plans), LogicalNode::getDefinedColumns));
         return candidates.subList(0, index).stream()
             .filter(input -> !Collections.disjoint(columns, input.rows().getPlan().getColumns()))
             .filter(input -> RepeatableRows.findOrigin(input.rows().getPlan(), null) != null)
-            .filter(input -> isStorable(input, nodes))
+            .filter(DrawInputs::isStorable)
             .findFirst()
             .orElse(function);
       }
@@ -119,43 +118,9 @@ final class DrawInputs {
         .collect(Collectors.toSet());
   }
 
-  /**
-   * A table has neither correlated rows nor dropped columns. If one of {@code nodes} filters or
-   * sorts by such a column, a later step is stored instead.
-   */
-  private static boolean isStorable(Candidate candidate, List<LogicalNode> nodes) {
-    LogicalNode plan = candidate.rows().getPlan();
-    Set<ColumnReference> dropped = new HashSet<>();
-    candidate
-        .rows()
-        .dropped()
-        .forEach(level -> level.forEach(named -> dropped.add(named.column())));
-    candidate.rows().relation().namedColumns().forEach(named -> dropped.remove(named.column()));
-    Set<Expression> ownExpressions =
-        Set.copyOf(Lists.flatMap(Plans.listNodes(plan), LogicalNode::getExpressions));
-    List<Expression> laterExpressions = new ArrayList<>();
-    // Each node follows its readers, so a backward pass finds an alias before its uses.
-    for (LogicalNode node : nodes.reversed()) {
-      if (node instanceof SharedRead read) {
-        dropped.addAll(
-            Lists.select(
-                read.columns(), Lists.findIndexes(read.sourceColumns(), dropped::contains)));
-      } else if (node instanceof LogicalNode.Sort sort) {
-        if (!RowOrder.findOrder(plan).keys().containsAll(sort.orderings())) {
-          laterExpressions.addAll(node.getExpressions());
-        }
-      } else {
-        laterExpressions.addAll(
-            Lists.filter(
-                node.getExpressions(),
-                value ->
-                    !ownExpressions.contains(value)
-                        && (node instanceof LogicalNode.Filter
-                            || !(value instanceof ColumnReference))));
-      }
-    }
-    return Plans.findOuterColumns(plan).isEmpty()
-        && Collections.disjoint(dropped, Expressions.getColumns(laterExpressions));
+  /** A table has no correlated rows, so a later step is stored instead. */
+  private static boolean isStorable(Candidate candidate) {
+    return Plans.findOuterColumns(candidate.rows().getPlan()).isEmpty();
   }
 
   static String formatKeyPrefix(String id) {

@@ -1,10 +1,14 @@
 package io.lineal.planner.analyzer.query;
 
 import com.google.common.collect.Sets;
+import io.lineal.core.plan.StageOutput;
+import io.lineal.core.table.TableTarget;
 import io.lineal.planner.logical.Expressions;
+import io.lineal.planner.logical.Lists;
 import io.lineal.planner.logical.LogicalNode;
 import io.lineal.planner.logical.LogicalNode.Scan;
 import io.lineal.planner.logical.Plans;
+import io.lineal.planner.logical.QueryOutput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,21 +30,29 @@ import org.jspecify.annotations.Nullable;
  * Write t &lt;- Filter(rand) &lt;- Scan(stored rows)
  * Discard &lt;- Filter(day = 1) &lt;- Scan(t)
  * </pre>
+ *
+ * <p>The same holds for a cache or split that the write's own action has stored, but only for the
+ * written tables: a cache exists to avoid a second scan of its sources.
  */
 final class SourceReads {
   private final Map<String, LogicalNode> originalsByScanName = new HashMap<>();
+  private final Set<String> cacheScanNames = new HashSet<>();
 
-  void addStoredRows(LogicalNode stored, LogicalNode original) {
-    listScans(Plans.listNodes(stored))
-        .forEach(scan -> originalsByScanName.put(scan.name(), original));
+  void addStoredRows(LogicalNode stored, LogicalNode original, boolean isDrawInput) {
+    for (Scan scan : listScans(Plans.listNodes(stored))) {
+      originalsByScanName.put(scan.name(), original);
+      if (!isDrawInput) {
+        cacheScanNames.add(scan.name());
+      }
+    }
   }
 
   /** Returns the scans that stored rows replace in {@code writes}, each with its own filters. */
-  List<LogicalNode> listReads(List<LogicalNode> writes) {
+  List<LogicalNode> listReads(List<QueryOutput> writes) {
     if (originalsByScanName.isEmpty()) {
       return List.of();
     }
-    List<LogicalNode> nodes = Plans.listAllNodes(writes);
+    List<LogicalNode> nodes = Plans.listAllNodes(Lists.map(writes, QueryOutput::plan));
     Set<LogicalNode> plannedNodes = Sets.newIdentityHashSet();
     plannedNodes.addAll(nodes);
     Set<String> expandedNames = new HashSet<>();
@@ -56,7 +68,11 @@ final class SourceReads {
       // A node precedes its inputs, so the first chain of a scan is the longest.
       for (LogicalNode node : Plans.listAllNodes(List.of(original))) {
         Scan scan = findScan(node);
-        if (scan == null || !readScans.add(scan)) {
+        if (scan == null
+            || (cacheScanNames.contains(name)
+                && !originalsByScanName.containsKey(scan.name())
+                && !isWritten(scan, writes))
+            || !readScans.add(scan)) {
           continue;
         }
         if (originalsByScanName.containsKey(scan.name())) {
@@ -71,6 +87,15 @@ final class SourceReads {
       }
     }
     return reads;
+  }
+
+  private static boolean isWritten(Scan scan, List<QueryOutput> writes) {
+    String location = scan.table().planScan(List.of(), Expressions.FALSE).location();
+    return writes.stream()
+        .anyMatch(
+            write ->
+                write.destination() instanceof StageOutput.TableWrite(TableTarget target)
+                    && target.uris().location().equals(location));
   }
 
   /** Returns the scan below a chain of deterministic filters and projections, or null. */
