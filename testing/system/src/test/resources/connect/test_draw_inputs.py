@@ -35,6 +35,17 @@ def add_draw(rows):
 
 
 class DrawInputTest(SessionTest):
+    def overwrite_during_append(self, rows, other, index, appended_day):
+        """`rows` reads day 1, and blocks on the files of `index`."""
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            result = pool.submit(rows.writeTo("source").overwritePartitions)
+            try:
+                wait_until(lambda: (self.directory / f"blocked-{index}").exists() or result.done())
+                other.sql(f"INSERT INTO source VALUES (100 + {index}, {appended_day})")
+            finally:
+                (self.directory / f"release-{index}").touch()
+            self.assertEqual("COMMIT_CONFLICT" in str(result.exception()), appended_day == 1, result.exception())
+
     def test_only_a_draw_above_the_function_stores_its_rows_until_the_session_ends(self):
         session = SparkSession.builder.create()
         traced = add_traces(session.range(100))
@@ -142,14 +153,7 @@ class DrawInputTest(SessionTest):
             rows = self.spark.table("source").where("day = 1")
             drawn = add_draw(add_barrier(rows, blocked_path, release_path).mapInArrow(lambda batches: batches, rows.schema))
             drawn = drawn.join(rows.where("id < 2"), "id", "semi") if is_joined else drawn
-            with concurrent.futures.ThreadPoolExecutor(1) as pool:
-                result = pool.submit(drawn.where("draw < 1").select("id", "day").writeTo("source").overwritePartitions)
-                try:
-                    wait_until(lambda: blocked_path.exists() or result.done())
-                    other.sql(f"INSERT INTO source VALUES (100 + {index}, {appended_day})")
-                finally:
-                    release_path.touch()
-                self.assertEqual("COMMIT_CONFLICT" in str(result.exception()), appended_day == 1, result.exception())
+            self.overwrite_during_append(drawn.where("draw < 1").select("id", "day"), other, index, appended_day)
         self.assertEqual(read_rows(self.spark.table("source").select("id").where("id >= 100")), [(100,), (101,), (102,)])
 
     def test_an_overwrite_conflicts_with_an_append_while_its_action_stores_a_split_or_cache(self):
@@ -167,14 +171,7 @@ class DrawInputTest(SessionTest):
                 return value
 
             rows = store_rows(self.spark.table("source").where("day = 1").select(wait_for_release("id").alias("id"), "day"))
-            with concurrent.futures.ThreadPoolExecutor(1) as pool:
-                result = pool.submit(rows.writeTo("source").overwritePartitions)
-                try:
-                    wait_until(lambda: blocked_path.exists() or result.done())
-                    other.sql(f"INSERT INTO source VALUES (100 + {index}, {appended_day})")
-                finally:
-                    release_path.touch()
-                self.assertEqual("COMMIT_CONFLICT" in str(result.exception()), appended_day == 1, result.exception())
+            self.overwrite_during_append(rows, other, index, appended_day)
         self.assertEqual(read_rows(self.spark.table("source").select("id").where("id >= 100")), [(100,), (101,), (102,)])
 
     def test_the_rows_follow_the_listing_of_a_reader(self):

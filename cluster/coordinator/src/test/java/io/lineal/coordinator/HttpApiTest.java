@@ -230,11 +230,19 @@ class HttpApiTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"UTC, nowhere", "kind\\\":\\\"INT\\\", kind\\\":null", "[\\\"a\\\"], [null]", "[\\\"a\\\"], []"})
+  @CsvSource({
+    "UTC, nowhere",
+    "kind\\\":\\\"INT\\\", kind\\\":null",
+    "[\\\"a\\\"], [null]",
+    "[\\\"a\\\"], []"
+  })
   void refusesASessionWithAMalformedView(String validText, String invalidText) throws Exception {
     String request =
         sendRequest(
-                leader, "POST", "/api/v1/session", "{\"sql\":\"CREATE TEMP VIEW v AS SELECT 1 AS a\"}")
+                leader,
+                "POST",
+                "/api/v1/session",
+                "{\"sql\":\"CREATE TEMP VIEW v AS SELECT 1 AS a\"}")
             .body();
     assertThat(sendRequest(leader, "POST", "/api/v1/session", request).statusCode()).isEqualTo(200);
 
