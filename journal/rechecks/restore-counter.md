@@ -9,10 +9,11 @@ A model that wrote none of that code tested it on separate processes.
 | `lineal restore` of only a REST catalog, with and without its default namespace, and the latter on 0.4.1 | Without it, three keys reported lost changes |
 | A copy of an older state, beside a warehouse that is unreadable at the leader's start | A cancelled job committed |
 | Concurrent keys in an imitation of a catalog that replaces all properties | A false mismatch |
+| A cancellation and two failovers around a suspension and its acceptance; an upgrade from 0.4.1 with a pending key, then a moved state and a standalone run; objects that vanish from MinIO beside a running leader | As documented |
 
-The same model [fixed the three finds](../bugs/backups/restore-counter-gaps.md).
+The same model [fixed the three finds](../bugs/backups/restore-counter-gaps.md). The first run then passed again, with 775 inserts and 5 faults.
 
 The changed tests of restores are as strict as before, given the operator's decision. They had no job without a counter after `lineal restore`, which now has two tests.
 A job that loses steps of its catalog update to a restore now fails with `COMMIT_CONFLICT`, where 0.4.1 repeated them.
 
-Not tested: a partial restore on S3 or beside a running leader, a failover during an acceptance, and an upgrade with pending jobs.
+Not tested: `lineal restore` of a part on S3, read-only or dropped default namespaces, and a standby's takeover from a leader that cannot read a counter.
