@@ -139,10 +139,8 @@ class PyIcebergTest {
           .containsExactly(List.of(5L, "eu"));
       assertThat(TableRows.readRows(store, catalog.findTable("unsigned", null), null))
           .containsExactly(List.of((long) Integer.MAX_VALUE, Long.MAX_VALUE));
-      assertFailure(
-          ErrorCode.TABLE_UNSUPPORTED,
-          "maps column area",
-          () -> catalog.findTable("imported_renamed", null));
+      assertThat(TableRows.readRows(store, catalog.findTable("imported_renamed", null), null))
+          .containsExactly(List.of(5L, "eu"));
       assertFailure(
           ErrorCode.TABLE_UNSUPPORTED,
           "exclude_columns",

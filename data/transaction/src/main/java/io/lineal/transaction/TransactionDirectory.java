@@ -171,7 +171,11 @@ public final class TransactionDirectory {
 
   /** A sharded bucket can store the later claims on other servers than the record. */
   private List<String> listProbeUris() {
-    int recordIndex = store.locateObject(getObjectUri("record")).getServerIndex();
+    var recordLocation = store.locateObject(getObjectUri("record"));
+    if (recordLocation.getServerCount() == 1) {
+      return List.of();
+    }
+    int recordIndex = recordLocation.getServerIndex();
     return Stream.of("start", "decision", "handover", "outcome")
         .map(name -> store.locateObject(getObjectUri(name)).getServerIndex())
         .filter(index -> index != recordIndex)

@@ -112,10 +112,12 @@ public final class ExportVersions {
     }
     pinDirectories(siblingUris);
     // The epoch must include each export whose files are listed.
-    Set<ExportDirectory> parents = new HashSet<>();
-    exported.forEach(directory -> parents.addAll(directory.listParents()));
-    parents.removeIf(parent -> !registries.containsKey(parent.uri()));
-    startRequests(parents, ExportRegistry::new)
+    Map<String, ExportDirectory> parentsByUri = new TreeMap<>();
+    exported.forEach(
+        directory ->
+            directory.listParents().forEach(parent -> parentsByUri.put(parent.uri(), parent)));
+    parentsByUri.keySet().retainAll(registries.keySet());
+    startRequests(parentsByUri.values(), ExportRegistry::new)
         .forEach((uri, listing) -> registries.put(uri, listing.awaitResult()));
     registries.values().stream()
         .flatMap(registry -> registry.listPartitions().stream())
