@@ -12,6 +12,7 @@ Each note in `bugs/` records one bug, or several with one cause: who found it, h
 | --- | --- |
 | [rollback-rule](rollback-rule.md) | What runs again when the output of a random stage is lost |
 | [source-layout](source-layout.md) | Twelve directories, packages without cycles, and the registry of formats |
+| [variants-against-duckdb](variants-against-duckdb.md) | 26 spellings of the main job, and what keeps six slower than DuckDB |
 | [small-cluster-deferral](small-cluster-deferral.md) | `ROW_NUMBER` and the time table on 1.5 billion clicks |
 | [leader-structure](leader-structure.md) | One owner for each area of the leader's state |
 | [break-even-rule](break-even-rule.md) | When slow work gets an alternative |
