@@ -43,4 +43,4 @@ The median rose from 0.94 to 1.10, and misses 1.15. The original took 2.2 to 2.5
 ## The original
 
 26 million clicks on 16 cores and a running cluster, in three alternating rounds of two runs: 5.26 s (5.07 to 5.46) at `571a27aa`, against 5.46 s (4.91 to 5.59) for 0.4.1. Both shuffled 1.48 GB.
-An earlier build had been 5% slower, because it did not shorten a digest.
+An earlier build, which did not shorten a digest and so shuffled more, had been 5% slower on a loaded machine.

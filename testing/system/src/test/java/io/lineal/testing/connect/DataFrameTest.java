@@ -75,9 +75,13 @@ class DataFrameTest {
   @Test
   @KnownIssue(
       category = KnownIssue.Category.WRONG_RESULT,
-      trigger = "A Python function returns other values in each run, and its table changes between two actions that [draw above it](dataframes.md#draws-above-python-functions), even in a partition that it does not read",
-      effect = "The function runs again, so two filters on one seeded draw lose and repeat rows. Use `randomSplit` or a cache")
-  @ExpectedToFail(value = "The stored rows are keyed by the table's version, not by the scanned files", withExceptions = AssertionError.class)
+      trigger =
+          "A Python function returns other values in each run, and its table changes between two actions that [draw above it](dataframes.md#draws-above-python-functions), even in a partition that it does not read",
+      effect =
+          "The function runs again, so two filters on one seeded draw lose and repeat rows. Use `randomSplit` or a cache")
+  @ExpectedToFail(
+      value = "The stored rows are keyed by the table's version, not by the scanned files",
+      withExceptions = AssertionError.class)
   void drawsRepeatAcrossAnAppendToAnotherPartition() {
     assertThat(runProgram("draws_across_an_append.py")).isEqualTo("200\n");
   }
